@@ -49,6 +49,27 @@ TEST_F(Fitting, SavingHopsOnSlowLinksGivesWay) {
   expect_to_fit(repeat(1000, input("u", {DType::float64, {kRows, kColumns}}), step), target);
 }
 
+TEST_F(Fitting, PipelinesGiveWayFirst) {
+  constexpr int64_t kRows = 2000, kColumns = 2000;
+  const NodeId weights = input("weights", {DType::float64, {kRows, kColumns}});
+  const auto step = [&](NodeId u) {
+    const NodeId weighed = op(Op::mul, {u, op(Op::exp, {weights})});
+    const auto rows = [&](int64_t from, int64_t count) {
+      return op(Op::slice, {weighed}, {from, 1, count, 0, 1, kColumns});
+    };
+    return op(Op::add, {weighed, op(Op::concatenate, {rows(1, kRows - 1), rows(0, 1)}, {0})});
+  };
+  output("y", repeat(1000, input("u", {DType::float64, {kRows, kColumns}}), step));
+  const Graph graph = prune(finish());
+  const auto need = [&](double cache_bytes, uint64_t memory_bytes) {
+    const Target target{.memory_bytes = memory_bytes, .speeds = {{.shared_cache_bytes = cache_bytes}}};
+    return partition(graph, target).workers[0].memory.total();
+  };
+  const uint64_t plain = need(1e12, 1 << 30);
+  ASSERT_GT(need(1e6, 1 << 30), plain);
+  EXPECT_EQ(need(1e6, plain), need(1e12, plain));
+}
+
 TEST_F(Fitting, ManySmallOperationsDoNotKeepALargeArrayInFewParts) {
   NodeId small = input("small", {DType::float64, {8}});
   for (int i = 0; i < 40'000; ++i) small = op(Op::sin, {small});

@@ -53,7 +53,7 @@ TEST_F(Fitting, PipelinesGiveWayFirst) {
   constexpr int64_t kRows = 2000, kColumns = 2000;
   const NodeId weights = input("weights", {DType::float64, {kRows, kColumns}});
   const auto step = [&](NodeId u) {
-    const NodeId weighed = op(Op::mul, {u, op(Op::exp, {weights})});
+    const NodeId weighed = op(Op::mul, {u, op(Op::sin, {op(Op::exp, {weights})})});
     const auto rows = [&](int64_t from, int64_t count) {
       return op(Op::slice, {weighed}, {from, 1, count, 0, 1, kColumns});
     };
@@ -61,13 +61,12 @@ TEST_F(Fitting, PipelinesGiveWayFirst) {
   };
   output("y", repeat(1000, input("u", {DType::float64, {kRows, kColumns}}), step));
   const Graph graph = prune(finish());
-  const auto need = [&](double cache_bytes, uint64_t memory_bytes) {
-    const Target target{.memory_bytes = memory_bytes, .speeds = {{.shared_cache_bytes = cache_bytes}}};
-    return partition(graph, target).workers[0].memory.total();
+  const auto plan_for = [&](double cache_bytes, uint64_t memory_bytes) {
+    return partition(graph, {.memory_bytes = memory_bytes, .speeds = {{.shared_cache_bytes = cache_bytes}}}).workers[0];
   };
-  const uint64_t plain = need(1e12, 1 << 30);
-  ASSERT_GT(need(1e6, 1 << 30), plain);
-  EXPECT_EQ(need(1e6, plain), need(1e12, plain));
+  const uint64_t plain = plan_for(1e12, 1 << 30).memory.total();
+  ASSERT_GT(plan_for(1e6, 1 << 30).memory.total(), plain);
+  EXPECT_TRUE(plan::encode(plan_for(1e6, plain)) == plan::encode(plan_for(1e12, plain)));
 }
 
 TEST_F(Fitting, ManySmallOperationsDoNotKeepALargeArrayInFewParts) {

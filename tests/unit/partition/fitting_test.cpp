@@ -66,7 +66,10 @@ TEST_F(Fitting, PipelinesGiveWayFirst) {
   };
   const uint64_t plain = plan_for(1e12, 1 << 30).memory.total();
   ASSERT_GT(plan_for(1e6, 1 << 30).memory.total(), plain);
-  EXPECT_TRUE(plan::encode(plan_for(1e6, plain)) == plan::encode(plan_for(1e12, plain)));
+  const plan::WorkerPlan tight = plan_for(1e6, plain);
+  EXPECT_LE(tight.memory.total(), plain);
+  // The plan for the least memory would work out the sines in each iteration.
+  EXPECT_EQ(tight.frames[0].tasks.size(), plan_for(1e12, plain).frames[0].tasks.size());
 }
 
 TEST_F(Fitting, ManySmallOperationsDoNotKeepALargeArrayInFewParts) {

@@ -206,6 +206,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [fault-tests.md](fault-tests.md) | How the fault suite is built, and what it found |
 | [changed-tests-of-markers-and-stops.md](changed-tests-of-markers-and-stops.md) | Whether the tests that changed with markers and stops are as strict |
 | [changed-tests-of-streams-and-moves.md](changed-tests-of-streams-and-moves.md) | The same for streamed checkpoints, reserved moves, recoveries and six voters |
+| [changed-tests-of-links-and-admission.md](changed-tests-of-links-and-admission.md) | The same for machine links, admission, spaced checkpoints and forecasts |
 | [assumptions.md](assumptions.md) | The code against etcd's and the libraries' sources, and the defaults that were unsafe |
 | [design-review.md](design-review.md) | Two reviews of the code, a search and a reading of every line: what they mended, and what they left |
 | [solvers-at-scale.md](solvers-at-scale.md) | Thirteen whole-array solvers on eight machines, before and after, six of them held out |

@@ -19,7 +19,6 @@ MADE_BY_THE_COMPILER = {
     "apply_terms", "pack_counts", "pack_calls", "pack_listed", "pack_rows", "pack_boxes", "unpack_boxes", "check_row",
     "lean_matmul", "pack_changes", "apply_changes", "open_sums", "scatter_open", "close_sums", "find_hubs", "reorder",
 }
-ONLY_IN_OLD_FILES = {"heaviest_columns", "find_slots"}
 
 
 @pytest.mark.parametrize("row", ROWS, ids=lambda row: row.name)
@@ -29,4 +28,4 @@ def test_memory_and_bytes_received_fall_with_the_width(row, tmp_path):
 
 def test_every_operation_has_a_row():
     used = {name for row in ROWS for name in re.findall(r"= (\w+)", str(cliffs.trace(row)[0]))}
-    assert set(_core.operations()) - used <= MADE_BY_THE_COMPILER | ONLY_IN_OLD_FILES
+    assert set(_core.operations()) - used <= MADE_BY_THE_COMPILER

@@ -38,6 +38,16 @@ def _in_slots(operation):
     return apply
 
 
+def _squared_as_in_old_files(xp, x, i, A):
+    """As `amg` multiplied its levels up to 0.4.1."""
+    rows = len(x) // 3
+    columns, blocks = ((xp.arange(rows)[:, None] + xp.arange(3)) % rows).astype(np.int32), x.reshape(-1, 1, 3, 1)
+    named, picked = columns.take(columns, 0), blocks.take(columns, 0)
+    kept = add_node("heaviest_columns", [named.reshape(rows, 9), abs(picked).reshape(rows, 9)], [3])[:, 0]
+    slots = add_node("find_slots", [kept.astype(np.int32), named], [])
+    return add_node("slot_product", [xp.full(rows, 3, np.int32), blocks, slots, picked], [3])
+
+
 _ON_SLOTS = {
     "product": lambda A, entries: A @ entries.reshape(-1, 1, 6),
     "square": lambda A, entries: A.times(entries, A.columns[:, 0], 3),
@@ -56,6 +66,7 @@ ROWS = [
     _row("map", lambda xp, x, i, A: xp.map(lambda y: xp.while_loop(lambda z: z > 1, xp.log, y), x)),
     _row("interp", lambda xp, x, i, A: xp.interp(x, np.arange(9.0), np.arange(9.0) ** 2)),
     _row("tall qr", lambda xp, x, i, A: xp.linalg.qr(x.reshape(-1, 4)).Q),
+    _row("rows of slots", _squared_as_in_old_files),
     *(_row(f"{name} of slots", _in_slots(operation), n=3 * N) for name, operation in _ON_SLOTS.items()),
     Row("large lu", lambda xp, x, i: xp.linalg.lu_factor(x)[0], lambda n: (n, 520, 520), n=32, small_factor=True),
     _row("sparse triangle", lambda xp, x, i, A: xp.solve_triangular(A, x, lower=True), cliff="rows wait in turn"),

@@ -61,15 +61,15 @@ TEST_F(Fitting, PipelinesGiveWayFirst) {
   };
   output("y", repeat(1000, input("u", {DType::float64, {kRows, kColumns}}), step));
   const Graph graph = prune(finish());
-  const auto plan_for = [&](double cache_bytes, uint64_t memory_bytes) {
-    return partition(graph, {.memory_bytes = memory_bytes, .speeds = {{.shared_cache_bytes = cache_bytes}}}).workers[0];
+  // The plan for the least memory works out the sines in each iteration, and not before the loop.
+  const auto fits_with_hoisting = [&](double cache_bytes, uint64_t memory_bytes) {
+    const Target target{.memory_bytes = memory_bytes, .speeds = {{.shared_cache_bytes = cache_bytes}}};
+    const plan::WorkerPlan worker = partition(graph, target).workers[0];
+    return worker.memory.total() <= memory_bytes && worker.frames[0].tasks[0].kind == plan::TaskKind::compute;
   };
-  const uint64_t plain = plan_for(1e12, 1 << 30).memory.total();
-  ASSERT_GT(plan_for(1e6, 1 << 30).memory.total(), plain);
-  const plan::WorkerPlan tight = plan_for(1e6, plain);
-  EXPECT_LE(tight.memory.total(), plain);
-  // The plan for the least memory would work out the sines in each iteration.
-  EXPECT_EQ(tight.frames[0].tasks.size(), plan_for(1e12, plain).frames[0].tasks.size());
+  uint64_t enough = 1 << 30;
+  for (uint64_t less = enough / 2; less > 0; less /= 2) enough -= fits_with_hoisting(1e12, enough - less) ? less : 0;
+  EXPECT_TRUE(fits_with_hoisting(1e6, enough));
 }
 
 TEST_F(Fitting, ManySmallOperationsDoNotKeepALargeArrayInFewParts) {

@@ -20,6 +20,8 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |
 | Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), **a cut of two workers' ports on lossy links**, and **[a starved connection to the store](starved_connection_fails_a_write.md)** |
 | Drains and moves | **[A map whose rows all end late](finite_map_loses_all_its_work.md)** |
+| Restarts | [A restart takes the lost machine again](restart_takes_the_lost_machine_again.md), and `work_at_risk` that was [once far too high](../where-the-time-goes.md) |
+| Speed | Forecasts on data with NaN, and two pipelines with sums (180 x 3 x 7,853, and complex 136 x 260 x 113), each timed only on a busy machine |
 | Loading | [A block of very many large loops](../tiles.md#next) that are no pipelines is slow for a team to link |
 | Quota | **[Chunks that nothing names](ways_past_the_quota.md)**, and **a run that logs quickly** |
 | Files | **[A held call that lands after its run's end](late_attributes_take_the_path.md)**, and **half_made_store_stays_behind_a_balancer** |

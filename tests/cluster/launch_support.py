@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import functools
 import json
 import os
 import random
@@ -219,11 +220,22 @@ class Machine:
         return reply.json()
 
 
+@functools.cache
+def _own_octet():
+    """No other process that tests meanwhile has it. The claim lasts as long as this one."""
+    claim = socket.socket(socket.AF_UNIX)
+    for octet in range(1, 255):
+        with contextlib.suppress(OSError):
+            claim.bind(f"\0loomsplit-test-network-{octet}")
+            claim.detach()
+            return octet
+    raise RuntimeError("all networks for tests are taken")
+
+
 @contextlib.contextmanager
 def machines(root, coordinators, workers=0, storage=0, program=PROGRAM, voter=None):
     """Yields the coordinators, worker machines, storage nodes and voter, not yet started. Added ones end too."""
-    # Processes that test side by side have nearby ids, so they get different networks.
-    network = f"127.{1 + os.getpid() % 254}.{random.SystemRandom().randrange(256)}"
+    network = f"127.{_own_octet()}.{random.SystemRandom().randrange(256)}"
     a_storage_node_votes = voter is None and coordinators == 3 and storage > 0
     hosts, flags = [], ["--workers-per-machine", 2] + ["--no-voter"] * (not voter and not a_storage_node_votes)
     counts = {"--coordinators": coordinators, "--workers": workers, "--storage": storage, "--voter": voter or 0}

@@ -574,8 +574,9 @@ Shared<RunProfile> Attempt::profile() const {
   for (const Member& member : members_)
     ranks.push_back({member.profile, member.worker->hello.machine, static_cast<uint32_t>(member.team.size()),
                      member.finished.has_value()});
-  return Shared<RunProfile>::lazily([earlier = detail_.profile, plan = plan_, ranks = std::move(ranks)] {
-    RunProfile all = *earlier;
+  // The earlier one is made now, or attempts that nobody looks at would form a chain that holds all their plans.
+  return Shared<RunProfile>::lazily([earlier = *detail_.profile, plan = plan_, ranks = std::move(ranks)] {
+    RunProfile all = earlier;
     all.add(combine_profiles(*plan, ranks));
     return all;
   });

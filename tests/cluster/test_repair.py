@@ -92,13 +92,19 @@ def test_it_waits_for_a_run_that_is_being_adopted(site):
     graph = ls.trace(lambda x: ls.fori_loop(0, 2**62, step, ls.shard(x, 2)), **inputs)
     run = site.user().submit(graph, inputs, workers=2)
     eventually(lambda: run.status()["checkpoints"])
-    old = coordinator()
-    compilers = old.children()
-    old.kill()
-    eventually(lambda: not alive([old, *compilers]))
-    with paused(eventually(busy_compiler, pause=0.002)):
-        done = await_repair(site, "--timeout", 0)
-        assert done.returncode == 1 and "being checked and repaired" in done.stderr
+    # The plan is stored, so the compiler only reads the graph. A pause that comes after that holds nothing up.
+    for _ in range(8):
+        old = coordinator()
+        compilers = old.children()
+        old.kill()
+        eventually(lambda: not alive([old, *compilers]))
+        with paused(eventually(busy_compiler, pause=0.002)):
+            done = await_repair(site, "--timeout", 0)
+            if "queue" in run.status():
+                break
+    else:
+        pytest.fail("no pause held up the adoption")
+    assert done.returncode == 1 and "being checked and repaired" in done.stderr
     site.await_repair()
     assert run.status()["attempts"] == 1
     run.cancel()

@@ -193,3 +193,14 @@ With tiles and streaming stores alone, at `bd835c37`, the heavy job made 1.18 (1
 1. **Machines that are slow as a whole,** for about 80 of 150 ms. They must be left out, or get smaller pieces, within a run of 25 s. Each run's profile names them.
 2. **Two sums and three passes on small machines.** The one pass is bound by four cores' arithmetic, and its price leaves out that a sum waits for the slowest machine.
 3. **Checkpoints on slow links** take a sixth of the time when faults are frequent. Only replaying a lost share would avoid that.
+
+## Other figures of that build
+
+At `1af5d28b`, on 32 idle EPYC cores, three turns each. Only the first row ran beside 0.4.1. No answer was wrong.
+
+| | | The aim |
+| --- | --- | --- |
+| `bench.load day --runs 240 --inputs 1`, runs a second | 4.2, **2.9** and 4.4; 0.4.1 made 3.7, 3.3 and 3.7. The slow turn mostly chose two workers, and restarted 17 runs. | Three times 0.4.1 |
+| 2 GiB and a loss every 20 s, for 80 s: useful time; from the second loss on | 52, 55 and 57%; 57, 63 and 64%. At `bd835c37` another machine gave 59 to 75%, so this may be a regression. | 70% |
+| Tiny runs among main jobs on four cores: the worst second's median after a worker machine dies; after the scheduler does | 0.04 to 0.08 s; 4.8 to 4.9 s. The percentiles weren't kept. | A p99 of 5 s; 8 s |
+| `bench.stencils`, ms an iteration: Jacobi in 2D and 3D; waves | 1.46, 2.80; 1.86, 4.67. [Without pipelines](pipelines.md), 7.05, 8.94; 9.47, 11.9. | 2.5 times a plain sweep |

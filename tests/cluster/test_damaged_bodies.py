@@ -20,7 +20,7 @@ def emitting(x, trips):
 
 def with_another_digit(body):
     """JSON stays valid."""
-    at = list(re.finditer(rb"[0-8]", body))[-1].start() if body.startswith(b"{") else 0
+    at = list(re.finditer(rb"[0-9]", body))[-1].start() if body.startswith(b"{") else 0
     return body[:at] + bytes([body[at] ^ 1]) + body[at + 1 :]
 
 

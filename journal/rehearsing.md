@@ -69,7 +69,7 @@ The last export gives each count a stand-in, which raises when it is read. [Some
 | --- | --- | --- |
 | Under `except` | A trace function notes each error in the program's frames. One that the real calls didn't have is a refusal. | Raising a `BaseException`, or noting uses in the stand-in: Python itself raises for `n >> 6` or `table[n]`, and NumPy and `logging` probe and catch harmlessly. |
 | As a text | The source must show that the text goes only to a message, through variables, results and the user's own functions. | A subclass of `str`: an f-string gives a plain one. Refusing every text: that is every message. |
-| A progress bar's `n` | For that call, the tool's class gives the program a stand-in for each public number that changed. | Replacing the bar, or the number in it: the bar compares its own numbers. |
+| A progress bar's `n` | For that call, each variable that changed holds a stand-in, and the tool's class gives the real value to the tool's own code. | Replacing the bar: it compares its own numbers. A stand-in from the class alone: [`vars` passed that](bugs/torch_count_among_a_tools_variables.md). |
 | `os.environ`, an object's class | Compared around each call. A change in every call is refused, and a set-up is not. | A stand-in: there is no place to put one. |
 
 A text that is kept in an attribute is refused though nothing may read it, since any code could.
@@ -105,12 +105,11 @@ A reader who hadn't written the above (a model) was asked whether state on a dis
 
 ## Still unseen
 
-These show only if the second call differs from the first. A file's `tell`, a SQLite table, a logger's level and `vars(bar)` each have a test that is expected to fail.
+These show only if the second call differs from the first. A file's `tell`, a SQLite table and a logger's level each have a test that is expected to fail.
 
 The import sees only that a call went out and what came back. For any number of calls, a counter that acts later gives the same answers as a query that never changes.
 So no test of finitely many calls tells them apart, and refusing them all would refuse every program that calls NumPy, a tokenizer or the file system. Audit hooks report an `open`, but not `tell`, `stat` or what compiled code does.
 The reader agrees. More entry points could be watched one by one, such as `os.stat`, but no list of them ends.
-A progress bar's count that is read as `vars(bar)["n"]` is missed too, since only its attribute has a stand-in.
 
 A test of a type within a loop's body is Dynamo's to answer, as in an eager call.
 

@@ -76,6 +76,7 @@ class Model(torch.nn.Module):
     "sizes.append(len(x)); self.mean = np.array(sizes).mean(); self.rate = 1 / self.n",
     "for _ in tqdm.trange(2, desc=f'step {self.n}', disable=True): bar.postfix = f'step {self.n}'",
     "bar.update()\nif bar.n == 50: bar.close()",
+    "bar.update(); print(vars(bar)['n'], vars(bar))",
     "where = f'step {self.n}'\nassert x.dim(), where\nif not len(x): raise ValueError(where)",
     "x = (lambda y: print(f'step {self.n}') or y)(x)",
     "with torch.profiler.record_function(f'step {self.n}'): x = x + 1",

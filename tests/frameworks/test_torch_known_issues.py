@@ -48,8 +48,7 @@ def test_state_in_a_file_that_acts_late_is_missed(tmp_path):
     ("self.db = __import__('sqlite3').connect(':memory:'); self.db.execute('create table t(a)')",
      "x = x * (self.db.execute('insert into t values (1)').lastrowid < 20)"),
     ("self.s = __import__('logging').Logger('')", "self.s.setLevel(self.s.level + 1); x = x * (self.s.level < 20)"),
-    ("self.s = progress_bar()", "self.s.update(); x = x * (vars(self.s)['n'] < 20)"),
-], ids=["in compiled code", "in a library's settings", "among a tool's variables"])
+], ids=["in compiled code", "in a library's settings"])
 def test_a_count_that_acts_late_is_missed(start, step):
     graph = ls.from_torch(model := model_of(start, step), x=X)
     found = as_tensor(ls.run_local(graph, {"x": X, **model.state_dict()}))

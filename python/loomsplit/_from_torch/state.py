@@ -22,14 +22,14 @@ from .contents import content_of, environment_now
 from .datasets import ATOMS, Dataset
 from .disguises import disguised
 from .files import noting_files
-from .holders import ABSENT, CONTAINERS, Fixed, Holder, Place, Reach, has_fakes, has_unread, leads_to_fakes, leaves
+from .holders import ABSENT, Fixed, Holder, Place, Reach, has_fakes, has_unread, leads_to_fakes, leaves
 from .homes import slots_of, users_classes
 from .kept_tensors import caches_in, keepers_of_numbers, possible_caches, weights_near
 from .kinds import Kinded, Record, recording
 from .loading import loading_may_renew
 from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, rebuilt, unread
 from .python_numbers import unread_summaries
-from .tools import tallies_in, unread_tallies
+from .tools import outlines_in, unread_tallies
 from .variables import names_in
 
 _PYTHONS_KEYS = "__annotations__", "__slotnames__", "__warningregistry__", "_dynamo"
@@ -92,12 +92,6 @@ def _is_bookkeeping(holder: Holder, key: Any) -> bool:
     return str(key).startswith(_PYTHONS_KEYS) or (str(key).startswith("__") and not holder.is_the_models(key))
 
 
-def _outline(tool: Any) -> list[Hashable]:
-    """It differs once the tool has counted, read on or kept something."""
-    parts = list(vars(tool).values())
-    return [x if type(x) in ATOMS else len(x) if type(x) in CONTAINERS else content_of(x) for x in parts]
-
-
 class State:
     """It serves to refuse at the import, and to tidy up. Whatever it misses makes a submission's export differ."""
 
@@ -109,7 +103,7 @@ class State:
         self.notes: list[Place] = []  # The places of the plain values that the last call changed.
         self.logs: list[Holder] = []  # The containers to which it added those or, outside modules, tensors.
         self.drawn: dict[int, Any] = {}  # By id, the generators that it advanced.
-        self.tallies: list[tuple[Any, str]] = []  # The tools' numbers that it changed, with their names.
+        self.tallies: list[tuple[Any, str]] = []  # The tools' variables that it changed, with their names.
         self.busy_tools: set[int] = set()  # The ids of the tools that it changed in any way.
         self.is_unbounded = False  # Whether something changed that has no stand-in, as an array in a tuple.
         self.reached: list[Place] = []  # Other places, in which the aged call left what it had from the notes.
@@ -195,12 +189,12 @@ class State:
 
     @contextlib.contextmanager
     def _noting_tools(self) -> Iterator[None]:
-        tools = [(name, x, _outline(x), tallies_in(x)) for name, x in self._reach.tools]
+        tools = [(name, x, outlines_in(x)) for name, x in self._reach.tools]
         yield
-        busy = [(name, x, tallies) for name, x, outline, tallies in tools if _outline(x) != outline]
-        self.changed |= {name: None for name, _, _ in busy}
-        self.busy_tools = {id(x) for _, x, _ in busy}
-        self.tallies = [(x, key) for _, x, old in busy for key, now in tallies_in(x).items() if now != old.get(key)]
+        busy = [(name, x, old, now) for name, x, old in tools if (now := outlines_in(x)) != old]
+        self.changed |= {name: None for name, *_ in busy}
+        self.busy_tools = {id(x) for _, x, *_ in busy}
+        self.tallies = [(x, key) for _, x, old, now in busy for key in now if now[key] != old.get(key, ABSENT)]
 
     @contextlib.contextmanager
     def noting_changes(self) -> Iterator[None]:

@@ -146,11 +146,14 @@ Config lay_out(const LocalOptions& options, const fs::path& directory, std::vect
   for (size_t i = 0; i < count; ++i) {
     CoordinatorRef& coordinator = config.coordinators[i];
     if (count == 1) coordinator.ports.etcd_peers = 0;
-    coordinator.ports.etcd_peers = ports.emplace_back(coordinator.at(&Ports::etcd_peers)).port();
-    coordinator.ports.api = ports.emplace_back(reserve_api_port(options.port, i)).port();
+    const uint16_t recorded = coordinator.ports.etcd_peers;
+    if (recorded != 0) ports.emplace_back(coordinator.at(&Ports::etcd_peers));
+    // The API's port must differ from the others, but it is on another address, so the system doesn't see to that.
+    do {
+      coordinator.ports.api = ports.emplace_back(reserve_api_port(options.port, i)).port();
+    } while (coordinator.ports.api == recorded && options.port.value_or(0) == 0);
     for (const auto& [name, port] : kPorts) {
-      if (port == &Ports::api || port == &Ports::etcd_peers) continue;
-      // It must differ from the API's, which is on another address.
+      if (port == &Ports::api || (port == &Ports::etcd_peers && recorded != 0)) continue;
       do {
         coordinator.ports.*port = ports.emplace_back(net::Address{coordinator.host, 0}).port();
       } while (coordinator.ports.*port == coordinator.ports.api);

@@ -18,6 +18,24 @@ std::string first_difference(const Entries& own, const Entries& other) {
   return absl::CEscape(theirs == other.end() ? mine->key : std::min(mine->key, theirs->key));
 }
 
+/// A page, as another member has it.
+struct Copy {
+  net::Address member;
+  Page page;
+};
+
+bool are_alike(const Page& one, const Page& other) {
+  return one.entries == other.entries && one.bookkeeping == other.bookkeeping;
+}
+
+std::vector<net::Address> holders_of(const Page& page, const std::vector<Copy>& copies) {
+  std::vector<net::Address> holders;
+  for (const Copy& copy : copies) {
+    if (are_alike(copy.page, page)) holders.push_back(copy.member);
+  }
+  return holders;
+}
+
 class Audit {
  public:
   explicit Audit(const EtcdOptions& options)
@@ -49,18 +67,19 @@ class Audit {
   }
 
   /// Stops asking once a majority is known to have `expected`. A member that is silent isn't asked again.
-  std::vector<Entries> others_copies(const KeyRange& keys, Revision revision, const Entries* expected) {
-    std::vector<Entries> copies;
+  std::vector<Copy> others_copies(const KeyRange& keys, Revision revision, const Page* expected) {
+    std::vector<Copy> copies;
     for (auto member = others_.begin(); member != others_.end();) {
-      if (expected && static_cast<size_t>(std::ranges::count(copies, *expected)) + 1 >= majority_) break;
+      if (expected && holders_of(*expected, copies).size() + 1 >= majority_) break;
+      const net::Address address = member->options().endpoints.front();
       try {
-        copies.push_back(member->page(keys, revision).entries);
+        copies.push_back({address, member->page(keys, revision)});
       } catch (const Error& error) {
         if (error.kind() == ErrorKind::unavailable) {
           member = others_.erase(member);
           continue;
         }
-        copies.emplace_back();  // It lacks that revision.
+        copies.push_back({address, {}});  // It lacks that revision.
       }
       ++member;
     }
@@ -100,17 +119,33 @@ class Audit {
 
   Finding compare(const KeyRange& keys, const Page& page) {
     const Entries& own = page.entries;
-    const std::vector<Entries> copies = others_copies(keys, page.revision, &own);
-    const auto holders = [&](const Entries& copy) { return static_cast<size_t>(std::ranges::count(copies, copy)); };
-    if (holders(own) + 1 >= majority_) return {};
+    const std::vector<Copy> copies = others_copies(keys, page.revision, &page);
+    const auto holders = [&](const Entries& entries) -> size_t {
+      return std::ranges::count_if(copies, [&](const Copy& copy) { return copy.page.entries == entries; });
+    };
+    if (holders(own) + 1 >= majority_) return compare_bookkeeping(page, copies);
     Finding finding{Finding::unknown, "too few of the others answer with intact records"};
-    for (const Entries& copy : copies) {
-      if (copy == own) continue;
-      finding = {holders(copy) >= majority_ ? Finding::outvoted : Finding::disputed,
-                 fmt::format("the record {} differs between the coordinators", first_difference(own, copy))};
+    for (const auto& [member, copy] : copies) {
+      if (copy.entries == own) continue;
+      finding = {holders(copy.entries) >= majority_ ? Finding::outvoted : Finding::disputed,
+                 fmt::format("the record {} differs between the coordinators", first_difference(own, copy.entries))};
       if (finding.kind == Finding::outvoted) break;
     }
     return finding;
+  }
+
+  /// Where the records are the same, another history can't be the cause.
+  Finding compare_bookkeeping(const Page& page, const std::vector<Copy>& copies) const {
+    for (const auto& [member, copy] : copies) {
+      if (copy.entries != page.entries || are_alike(copy, page)) continue;
+      std::vector<net::Address> intact = holders_of(copy, copies);
+      if (intact.size() < majority_) continue;
+      const auto place = std::ranges::mismatch(page.bookkeeping, copy.bookkeeping).in1 - page.bookkeeping.begin();
+      return {.kind = Finding::wrong,
+              .detail = fmt::format("the record {} is damaged", absl::CEscape(page.entries[place].key)),
+              .intact = std::move(intact)};
+    }
+    return {};
   }
 
   const size_t majority_;

@@ -61,6 +61,10 @@ Entry stored_entry(const Json& entry) {
           .modified = static_cast<Revision>(integer_at(entry, "mod_revision"))};
 }
 
+Bookkeeping bookkeeping_of(const Json& entry) {
+  return {integer_at(entry, "create_revision"), integer_at(entry, "version"), integer_at(entry, "lease")};
+}
+
 Entry verified(Entry entry) {
   std::optional<Bytes> value = without_checksum(entry.key, entry.value);
   if (!value) {
@@ -149,6 +153,7 @@ Page Etcd::page(const KeyRange& keys, Revision revision, size_t limit) {
   Page page{.revision = revision_of(reply)};
   if (!reply.contains("kvs")) return page;
   std::ranges::transform(reply["kvs"], std::back_inserter(page.entries), stored_entry);
+  std::ranges::transform(reply["kvs"], std::back_inserter(page.bookkeeping), bookkeeping_of);
   // A damaged key could lead backwards.
   if (reply.value("more", false)) page.rest = {std::max(keys.begin, page.entries.back().key) + '\0', keys.end};
   return page;

@@ -49,8 +49,18 @@ struct DatabaseSize {
 };
 
 /// The first entries of a range, as they are stored: with their checksums, which haven't been checked.
+/// What etcd keeps of an entry besides. No checksum covers it, and each change of the entry inherits damage to it.
+struct Bookkeeping {
+  uint64_t created = 0;
+  uint64_t version = 0;
+  uint64_t lease = 0;
+
+  bool operator==(const Bookkeeping&) const = default;
+};
+
 struct Page {
   std::vector<Entry> entries;
+  std::vector<Bookkeeping> bookkeeping;  ///< For each entry.
   std::optional<KeyRange> rest;
   Revision revision = 0;  ///< The latest when it was read.
 };

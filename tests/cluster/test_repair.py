@@ -100,7 +100,7 @@ def test_it_waits_for_a_run_that_is_being_adopted(site):
         eventually(lambda: not alive([old, *compilers]))
         with paused(eventually(busy_compiler, pause=0.002)):
             done = await_repair(site, "--timeout", 0)
-            if "queue" in run.status():
+            if "taking over its attempt" in str(run.status().get("queue")):
                 break
     else:
         pytest.fail("no pause held up the adoption")

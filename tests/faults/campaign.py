@@ -38,7 +38,9 @@ def inject(scene, recorder, name, seconds, healing=HEALING_SECONDS):
         time.sleep(seconds)
     undone = time.time()
     healed = wait_until(scene.cluster.is_whole, healing)
-    scene.seen["problems"] += scene.cluster.new_crashes() + ([] if healed else [f"it wasn't whole after {healing} s"])
+    scene.seen["problems"] += scene.cluster.new_crashes()
+    if not healed:
+        scene.seen["problems"].append(f"it wasn't whole after {healing} s: {scene.cluster.what_it_lacks()}")
     fields = {"kind": name, "scope": kind.scope, "victim": victim, "stops_store": kind.stops_store, **scene.seen}
     has_hit = scheduler.host in re.findall(r"[\d.]+", victim)
     fields["hit_scheduler"] = has_hit or not healed or scene.cluster.scheduler() is not scheduler

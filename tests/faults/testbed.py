@@ -266,6 +266,16 @@ class Cluster:
             and _vote_alike(self.voters)
         )
 
+    def what_it_lacks(self):
+        """The logs may be gone by the time that someone reads of a failure."""
+        try:
+            warnings = {warning for client in self.direct for warning in client.health()["warnings"]}
+            unready = [each["id"] for each in self.admin.workers() if each["id"] not in self.ready_workers()]
+            records = "alike" if _vote_alike(self.voters) else "unlike"
+            return f"{records} records, {len(self.ready_workers())} workers but not {unready}, {sorted(warnings)}"
+        except (ls.Unavailable, ls.Refused) as error:
+            return str(error)
+
 
 def wrong_clock(offset):
     """Moves the date by an offset such as "+3d", for all but etcd, which doesn't ask the C library."""

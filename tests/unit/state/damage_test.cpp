@@ -114,6 +114,25 @@ TEST(Damage, TwoDamagedCopiesDontOutvoteTheGoodOne) {
   EXPECT_THAT(finding.intact, testing::ElementsAre(options.endpoints[1]));
 }
 
+TEST(Damage, ToAnEarlierRevisionIsFoundOnceARecordInheritsIt) {
+  EtcdServer server(3);
+  EtcdOptions options = server.options();
+  options.timeout = 60s;
+  Etcd(options).put("precious", "first");
+  Etcd(options).put("precious", "second");
+  // After the key come the revisions that created and changed it, and its version, each behind a tag.
+  server.damage(0, "precious\x10\x02\x18\x02\x20\x01", "precious\x10\x02\x18\x02\x20\x09");
+  EXPECT_EQ(audit(options).kind, Finding::sound);
+  Etcd(options).put("precious", "third");
+
+  const Finding finding = audit(options);
+  EXPECT_EQ(finding.kind, Finding::wrong);
+  EXPECT_THAT(finding.detail, HasSubstr("precious"));
+  EXPECT_THAT(finding.intact, testing::ElementsAre(options.endpoints[1], options.endpoints[2]));
+  std::swap(options.endpoints[0], options.endpoints[1]);
+  EXPECT_EQ(audit(options).kind, Finding::sound);
+}
+
 TEST(RevisionFloor, ALossIsRememberedHoweverFarTheMemberGetsLater) {
   const ScratchDirectory scratch;
   const std::filesystem::path file = scratch.path() / "revision";

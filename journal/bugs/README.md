@@ -4,7 +4,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 
 ## Open
 
-[The README](../../README.md#known-issues) describes these. A name in bold has a test in `tests/known_issues/` or `tests/frameworks/` that is expected to fail, mostly of that name. The others have none of their own.
+[The manual](../../docs/known-issues.md) describes these. A name in bold has a test in `tests/known_issues/` or `tests/frameworks/` that is expected to fail, mostly of that name. The others have none of their own.
 
 | Kind | Scripts, or the case |
 | --- | --- |
@@ -26,7 +26,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Quota | **[Chunks that nothing names](ways_past_the_quota.md)**, and **a run that logs quickly** |
 | Files | **[A held call that lands after its run's end](late_attributes_take_the_path.md)**, and **half_made_store_stays_behind_a_balancer** |
 
-The README also has the older rows that break a promise. No tester has yet tried the fixes that followed [the latest finds in fixes](#fixes-bring-bugs), connections that move on lossy links, or those for several S3 nodes in the site's store. The latest fixes of the queue, mounts, a replaced lone coordinator, short logs, wrong clocks, long maps and upgrades with file outputs were read, or met in a campaign, but no tester aimed faults at them. [The release's checks](../release-0.4.1.md) say what was tried last. Nothing ran on NFS, and the simulator still has no files, and never restarts between plans with and without rounds. Most new tests of drains, memory and lanes weren't run without their fixes.
+It also has the older rows that break a promise. No tester has yet tried the fixes that followed [the latest finds in fixes](#fixes-bring-bugs), connections that move on lossy links, or those for several S3 nodes in the site's store. The latest fixes of the queue, mounts, a replaced lone coordinator, short logs, wrong clocks, long maps and upgrades with file outputs were read, or met in a campaign, but no tester aimed faults at them. [The release's checks](../release-0.4.1.md) say what was tried last. Nothing ran on NFS, and the simulator still has no files, and never restarts between plans with and without rounds. Most new tests of drains, memory and lanes weren't run without their fixes.
 
 ## What the fixes cost the main job
 

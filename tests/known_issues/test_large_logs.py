@@ -53,5 +53,5 @@ def test_run_that_logs_quickly_passes_its_quota_by_far():
             reach(lambda: has_ended(job), PATIENCE)
             at_worst("quota" in job.status()["error"], job.status())
             logged = sum(each.value.nbytes for each in job.logs())
-        at_worst(logged < quota + 160 * MIB, logged)  # Twice what the README says.
+        at_worst(logged < quota + 160 * MIB, logged)  # Twice what the manual says.
         assert logged < 2 * quota

@@ -101,15 +101,17 @@ A reader who hadn't written the above (a model) was asked whether state on a dis
 | Behind a standard tool's method, as in `Semaphore.acquire`, `csv.DictReader` or a progress bar's `format_dict` | Mended. Such a tool is written in Python, so its attributes show that a call has changed it. The tracer then counts each answer that the program doesn't drop or print as a read. A lock that is released, or a pool that only its own threads change, stays as it was. |
 | A file that each call reads and changes | Mended for Python's `open`. A log is only written, a table is only read, and a scratch file is emptied first. |
 | An iterator's end, a full queue or a zero divisor, under `except` | Mended. The stand-in never raises, so its use counts as a read wherever the program may catch such an error. |
-| Any other state on a disk, and state in compiled code or in the settings of PyTorch, NumPy and `logging` | No fix. See below. |
+| A logger's level | Mended, after a second reader found that Python does show it. Loggers count as tools. |
+| Any other state on a disk, and state in compiled code or in libraries' other settings | No fix. See below. |
 
 ## Still unseen
 
-These show only if the second call differs from the first. A file's `tell`, a SQLite table and a logger's level each have a test that is expected to fail.
+These show only if the second call differs from the first. A file's `tell`, a SQLite table and a setting of `decimal` each have a test that is expected to fail.
 
 The import sees only that a call went out and what came back. For any number of calls, a counter that acts later gives the same answers as a query that never changes.
 So no test of finitely many calls tells them apart, and refusing them all would refuse every program that calls NumPy, a tokenizer or the file system. Audit hooks report an `open`, but not `tell`, `stat` or what compiled code does.
 The reader agrees. More entry points could be watched one by one, such as `os.stat`, but no list of them ends.
+A second reader (a model) agrees, except for a logger's level. Watching `os.stat` of a file that a call appends to would refuse every log that writes its header `if not path.exists()`. SQLite's `total_changes` would show one connection's writes, but not those of one that a call opens.
 
 A test of a type within a loop's body is Dynamo's to answer, as in an eager call.
 

@@ -155,6 +155,11 @@ PLACES = [
         "dict(__import__('inspect').getmembers(self.s))['n']",
     ]),
     ("self.s = __import__('threading').Semaphore(99)", "self.s.acquire(); x = x * (vars(self.s)['_value'] > 50)"),
+    *((f"self.s = {logger}", f"s = {logger}; {s}.setLevel({s}.level + 1); x = x * ({level} < 99)")
+      for logger, s, level in [
+        ("__import__('logging').Logger('')", "self.s", "self.s.level"),
+        ("__import__('logging').getLogger('counts')", "s", "s.getChild('inner').getEffectiveLevel()"),
+    ]),
     ("self.s = __import__('sched').scheduler()", "self.s.enter(1, 1, print); x = x * (len(self.s._queue) < 50)"),
     ("self.s = __import__('configparser').ConfigParser(); self.s['a'] = {'n': 0}",
      "n = self.s.getint('a', 'n'); self.s['a']['n'] = str(n + 1); x = x * (n < 50)"),
@@ -207,6 +212,7 @@ def test_state_is_refused_whatever_and_wherever_it_is(start, step):
     ("self.s = __import__('multiprocessing').Value('i', 2)", "x = x * self.s.value"),
     ("self.s = progress_bar()", "self.s.update(); self.s.set_postfix(n=self.s.n); x = x * self.s.total"),
     ("self.s = progress_bar()", "self.s.n += 1; self.s.refresh()"),
+    ("self.s = __import__('logging').Logger('')", "self.s.setLevel(40); self.s.info('call'); x = x * self.s.level"),
     ("self.s = progress_bar()", "self.s.update(); x = x * vars(self.s)['total']"),
     ("self.s = __import__('threading').Semaphore(2)", "x = x * self.s.acquire(False); self.s.release()"),
     ("self.s = __import__('threading').Semaphore(0)", "self.s.release()"),

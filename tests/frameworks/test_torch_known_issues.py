@@ -47,7 +47,8 @@ def test_state_in_a_file_that_acts_late_is_missed(tmp_path):
 @pytest.mark.parametrize("start, step", [
     ("self.db = __import__('sqlite3').connect(':memory:'); self.db.execute('create table t(a)')",
      "x = x * (self.db.execute('insert into t values (1)').lastrowid < 20)"),
-    ("self.s = __import__('logging').Logger('')", "self.s.setLevel(self.s.level + 1); x = x * (self.s.level < 20)"),
+    ("__import__('decimal').getcontext().Emax = 999_999",
+     "c = __import__('decimal').getcontext(); c.Emax += 1; x = x * (c.Emax < 1_000_019)"),
 ], ids=["in compiled code", "in a library's settings"])
 def test_a_count_that_acts_late_is_missed(start, step):
     graph = ls.from_torch(model := model_of(start, step), x=X)

@@ -7,6 +7,7 @@ import dataclasses
 import functools
 import gc
 import inspect
+import logging
 import random
 import sys
 import threading
@@ -326,6 +327,7 @@ class Reach:
             parts = variables_of(name, self._add(step, value).items())
             parts |= self._parts_of_object(step) if users_classes(kind) else {}
         elif home_of(value) in LIBRARIES and not issubclass(kind, _HELPERS):
+            self.tools += [(name, value)] if issubclass(kind, logging.Logger) else []
             if issubclass(kind, torch.Tensor) and not has_fakes(value):
                 parts = variables_of(name, self._add(step, vars(value)).items())
         elif isinstance(value, type):

@@ -6,6 +6,7 @@ import dataclasses
 import functools
 import gc
 import itertools
+import logging
 import pickle
 import random
 import threading
@@ -29,7 +30,7 @@ from .kinds import Kinded, Record, recording
 from .loading import loading_may_renew
 from .probes import Unread, UnreadDraws, WriteOnly, is_iterator, rebuilt, unread
 from .python_numbers import unread_summaries
-from .tools import outlines_in, unread_tallies
+from .tools import named_loggers, outlines_in, unread_tallies
 from .variables import names_in
 
 _PYTHONS_KEYS = "__annotations__", "__slotnames__", "__warningregistry__", "_dynamo"
@@ -189,11 +190,14 @@ class State:
 
     @contextlib.contextmanager
     def _noting_tools(self) -> Iterator[None]:
-        tools = [(name, x, outlines_in(x)) for name, x in self._reach.tools]
+        distinct = {id(x): (name, x) for name, x in (*named_loggers(), *self._reach.tools)}
+        tools = [(name, x, outlines_in(x)) for name, x in distinct.values()]
         yield
         busy = [(name, x, old, now) for name, x, old in tools if (now := outlines_in(x)) != old]
         self.changed |= {name: None for name, *_ in busy}
         self.busy_tools = {id(x) for _, x, *_ in busy}
+        if any(isinstance(x, logging.Logger) for _, x, *_ in busy):  # Others inherit its level.
+            self.busy_tools |= {id(x) for _, x in named_loggers()}
         self.tallies = [(x, key) for _, x, old, now in busy for key in now if now[key] != old.get(key, ABSENT)]
 
     @contextlib.contextmanager

@@ -4,6 +4,7 @@ import contextlib
 import dis
 import io
 import itertools
+import logging
 import sys
 import threading
 import types
@@ -31,7 +32,15 @@ def _outline(value: Any, seen: set[int]) -> Any:
 
 def outlines_in(tool: Any) -> dict[str, Hashable]:
     """Of its variables. One differs once the tool has counted, read on or kept something."""
+    if isinstance(tool, logging.Logger):  # Any message may fill its cache.
+        return {"level": vars(tool)["level"]}
     return {key: _outline(x, set()) for key, x in list(vars(tool).items())}
+
+
+def named_loggers() -> list[tuple[str, Any]]:
+    """Any code may get hold of them."""
+    loggers = logging.root, *logging.root.manager.loggerDict.copy().values()
+    return [(f"logging.getLogger({x.name!r})", x) for x in loggers if isinstance(x, logging.Logger)]
 
 
 def is_a_method_of(frame: types.FrameType, tools: Container[int]) -> bool:

@@ -26,6 +26,14 @@ bool is_spreadsheet_error(std::string_view cell) {
          (cell.ends_with('!') || std::ranges::none_of(cell, absl::ascii_islower));
 }
 
+bool is_comment(std::string_view line, char delimiter) {
+  if (!line.starts_with('%')) return line.starts_with('#');
+  // A name or a label may start with the sign too, as in `%fat 1 2`, or in `% change,price`.
+  const bool starts_word = line.size() > 1 && absl::ascii_isalpha(line[1]);
+  if (delimiter == kSpaces || delimiter == ' ') return !(starts_word && has(line, ' '));
+  return delimiter == kNoDelimiter ? !starts_word : !has(line, delimiter);
+}
+
 }  // namespace
 
 Cells::Cells(std::string_view text, char delimiter, size_t skip, bool skips_comments) : delimiter_(delimiter) {
@@ -64,7 +72,7 @@ Cells::Cells(std::string_view text, char delimiter, size_t skip, bool skips_comm
         ++blank_lines;
         continue;
       }
-      if (skips_comments && start.starts_with('#')) {
+      if (skips_comments && is_comment(start, delimiter)) {
         comments_.push_back({number, start});
         continue;
       }

@@ -8,6 +8,7 @@
 
 #include "arrays/matrix_market.h"
 #include "arrays/npz.h"
+#include "arrays/petsc.h"
 #include "arrays/table.h"
 #include "base/error.h"
 #include "base/float_environment.h"
@@ -56,6 +57,24 @@ Contents read_archive(const fs::path& path, const Wanted& wanted, const InputTyp
   return load_npz(path, arrays_to_read(path, wanted, inputs));
 }
 
+/// Its third line starts with a type such as RUA, and its fourth with a Fortran format. Rutherford-Boeing's do too.
+bool is_harwell_boeing(std::string_view text) {
+  take_line(text), take_line(text);
+  const std::string_view type = take_line(text), formats = trimmed(take_line(text));
+  return type.size() > 3 && has("RCPIQrcpiq", type[0]) && has("SUHZRsuhzr", type[1]) && has("AEae", type[2]) &&
+         type[3] == ' ' && formats.starts_with('(');
+}
+
+void refuse_formats_of_others(const fs::path& path, std::string_view bytes) {
+  constexpr std::string_view kThen = "and pass the matrix, or save it with scipy.sparse.save_npz";
+  require(!bytes.starts_with("MATLAB 7.3 MAT-file"),
+          "it is a MATLAB 7.3 file; save it with -v7, load that with scipy.io.loadmat, {}", kThen);
+  // Version 4 has no signature.
+  require(!bytes.starts_with("MATLAB 5.0 MAT-file") && !(without_gz(path).extension() == ".mat" && has(bytes, '\0')),
+          "it is a MATLAB file; load it with scipy.io.loadmat, {}", kThen);
+  require(!is_harwell_boeing(bytes), "it is a Harwell-Boeing file; load it with scipy.io.hb_read, {}", kThen);
+}
+
 /// With `columns`, a table gives those of its columns. With `members`, an archive gives those of its arrays.
 Contents read_contents(const fs::path& path, const Wanted& wanted, const InputTypes* columns = nullptr,
                        const InputTypes* members = nullptr) {
@@ -73,6 +92,10 @@ Contents read_contents(const fs::path& path, const Wanted& wanted, const InputTy
       return count;
     });
   }
+  if (is_petsc_binary(rest)) {
+    return std::visit([](auto object) { return Contents(std::move(object)); }, parse_petsc_binary(rest));
+  }
+  refuse_formats_of_others(path, rest);
   require(rest.find('\0') == rest.npos, "it is neither .npy, .npz nor UTF-8 text; if it is an archive, unpack it");
   if (constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf"; rest.starts_with(kByteOrderMark)) {
     rest.remove_prefix(kByteOrderMark.size());

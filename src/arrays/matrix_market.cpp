@@ -132,6 +132,12 @@ class Parser {
     below_ = below_ || row > column, above_ = above_ || row < column;
     require(!(mirrored_ && below_ && above_), "a symmetric file holds one triangle, but this has entries in both");
     add(row - 1, column - 1);
+    if (pattern_ && has_word()) {
+      fail(ErrorKind::invalid,
+           "{} is more than the line should hold, since the first line says `pattern`; write `real` there to keep the "
+           "values, or load it with scipy.io.mmread, which takes each for 1",
+           excerpt(line_));
+    }
     end_line();
   }
 

@@ -87,8 +87,16 @@ std::optional<std::string> sparse_format_of(const fs::path& path) {
   const Member member(zip_fopen(archive.get(), "format.npy", 0), zip_fclose);
   Bytes file(256, '\0');
   file.resize(member ? std::max<zip_int64_t>(0, zip_fread(member.get(), file.data(), file.size())) : 0);
-  if (file.find("'|S3'") == file.npos) return std::nullopt;
-  return file.substr(file.size() - 3);
+  if (has(file, "'|S3'")) return file.substr(file.size() - 3);
+  // Older releases wrote it in UTF-32. So does anyone who saves a string of that name beside other arrays.
+  const auto holds = [&](const char* name) { return zip_name_locate(archive.get(), name, 0) >= 0; };
+  constexpr size_t kThreeLetters = 12;
+  if (!has(file, "U3'") || file.size() < kThreeLetters || !holds("data.npy") || !holds("shape.npy"))
+    return std::nullopt;
+  std::string format = file.substr(file.size() - kThreeLetters);
+  std::erase(format, '\0');
+  const bool is_scipys = format == "csr" || format == "csc" || format == "coo" || format == "bsr" || format == "dia";
+  return is_scipys ? std::optional(format) : std::nullopt;
 }
 
 std::set<std::string> names_in_npz(const fs::path& path) {

@@ -123,7 +123,9 @@ class Grammar {
     rows_ = rows_.subspan(start);
     for (const auto& [line, text] : cells_.comments()) {
       if (line > rows_[0].line) break;
-      const Cells words(trimmed(text.substr(std::min(text.find_first_not_of('#'), text.size()))), delimiter_);
+      // Above a lone column, `% change` is a name.
+      const size_t signs = std::min(text.find_first_not_of(delimiter_ == kNoDelimiter ? '#' : text[0]), text.size());
+      const Cells words(trimmed(text.substr(signs)), delimiter_, 0, /*skips_comments=*/text[0] == '#');
       if (words.rows().empty() || none_of(words.of(words.rows()[0]), is_word)) continue;
       Heading& comment = above_.emplace_back(words, words.rows()[0]);
       comment.line = line, comment.is_comment = true;
@@ -180,6 +182,7 @@ class Grammar {
   size_t row_in_comments() const {
     const auto header = std::ranges::find(above_, false, &Heading::is_comment);
     for (const auto& [number, text] : cells_.comments()) {
+      if (text.starts_with('%')) continue;
       const Cells line(text, delimiter_, 0, /*skips_comments=*/false);
       if (line.rows().empty() || line.rows()[0].size != rows_[0].size) continue;
       const auto row = line.of(line.rows()[0]);

@@ -100,6 +100,27 @@ def doubted(op: Op, doubt: Doubt | None, statements: list[Statement]) -> list[Va
     return passed
 
 
+def _among_active(doubt: Doubt, *given: Any, **options: Any) -> Array:
+    """A program doesn't say which axes are the batch's, so a flag stays if any that fit make it an active member's."""
+    *operands, active = given
+    flags: Array = doubt.where(*operands, **options)
+    places = range(flags.ndim - doubt.own_axes - active.ndim + 1)
+    readings = [
+        ls.expand_dims(active, range(active.ndim, flags.ndim - first))
+        for first in places if flags.shape[first:first + active.ndim] == active.shape
+    ]
+    return flags & functools.reduce(ls.bitwise_or, readings) if readings else flags
+
+
+def excuse_finished_members(statements: list[Statement], active: Value) -> None:
+    """For the body of a batch's loop, which discards what it makes of the members that aren't `active`."""
+    for op in walk(statements):
+        if isinstance(op, Op) and op.rule and op.doubt:
+            op.doubt = op.doubt._replace(where=functools.partial(_among_active, op.doubt))
+            op.rule = op.rule._replace(function=functools.partial(_unless_doubtful, op.doubt))
+            op.inputs = [*op.inputs, active]
+
+
 def _first_marks(doubt: Doubt, result: Array, *operands: Any, **options: Any) -> Array:
     marks = ls.where(_flags(doubt, result, *operands, **options), np.float32("nan"), np.float32(0))
     return ls.broadcast_to(marks, result.shape)

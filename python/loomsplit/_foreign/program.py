@@ -44,6 +44,7 @@ class Doubt(NamedTuple):
 
     where: Callable[..., Any]
     message: str
+    own_axes: int = 0  # So many of the last axes of `where`'s result are no batch's.
 
 
 class Declared(NamedTuple):

@@ -57,7 +57,7 @@ def _in_part_of_a_solution(x: Array, a: Array, b: Array, left_side: bool, **_: A
 
 _OF_FLOATS = {
     **dict.fromkeys(["eigh", "geqrf", "lu", "qr"], doubts.OF_MATRIX),
-    **dict.fromkeys(["householder_product", "tridiagonal_solve"], doubts.on_special_values(_in_any_operand)),
+    **dict.fromkeys(["householder_product", "ormqr", "tridiagonal_solve"], doubts.on_special_values(_in_any_operand)),
     "cholesky": doubts.unless(doubts.OF_LOWER_HALF, lambda a: ls.isnan(a.real[..., :1, :1]).any((-2, -1))),
     "triangular_solve": doubts.on_special_values(_in_part_of_a_solution),
     "fft": doubts.OF_RESULT,
@@ -86,7 +86,8 @@ def doubt_of(equation: Any) -> Doubt | None:
         kind = "pow"
     if kind not in _OF_COMPLEX_NUMBERS or (dtype := equation.invars[0].aval.dtype) not in CODES:
         return None
-    return {"f": _OF_FLOATS, "c": _OF_COMPLEX_NUMBERS}.get(kind_of(dtype), {}).get(kind)
+    doubt = {"f": _OF_FLOATS, "c": _OF_COMPLEX_NUMBERS}.get(kind_of(dtype), {}).get(kind)
+    return doubt._replace(own_axes=2) if doubt and kind == "triangular_solve" else doubt
 
 
 def _gathered(marks: Array, dimension_numbers: Any, **_: Any) -> Array:

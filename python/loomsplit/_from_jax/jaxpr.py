@@ -10,7 +10,7 @@ from jax.extend.core import Literal
 
 from .._base.dtypes import CODES
 from .._dispatch import namespace as ls
-from .._foreign.doubts import doubted
+from .._foreign.doubts import doubted, excuse_finished_members
 from .._foreign.program import DEFAULT_WINDOW, Block, Branch, Declared, Loop, Op, Rule, Statement, Value, values
 from .._foreign.scans import scan_loop
 from . import effects
@@ -224,9 +224,11 @@ class _Equation:
         body = self.block(self.params["body_jaxpr"], inputs[tested:first] + params)
         if test.out_avals[0].shape:  # Under vmap: it runs until all are done, and those that are stay as they were.
             condition.results[0] = self.add(condition.statements, ls.any, *condition.results)
-            (active,) = inline(test, inputs[:tested] + params, body.statements, self.caller)
+            active = self.block(test, inputs[:tested] + params)
+            excuse_finished_members(body.statements, *active.results)
+            body.statements[:0] = active.statements
             pairs = zip(body.results, params)
-            body.results[:] = [self.add(body.statements, _if_active, active, *pair) for pair in pairs]
+            body.results[:] = [self.add(body.statements, _if_active, *active.results, *pair) for pair in pairs]
         return self.loop(inputs[first:], params, condition, body)
 
     def scan(self, inputs: list[Value]) -> list[Value]:

@@ -84,6 +84,17 @@ def _product_of_reflections(a: Any, scales: Any) -> Any:
     return lax.scan(step, start, jnp.arange(len(scales)), reverse=True)[0] if a.size and scales.size else start
 
 
+def _times_reflections(a: Any, scales: Any, c: Any, left: bool, transpose: bool) -> Any:
+    """`ormqr`: `Q @ c` or `c @ Q`, or the same with Q's adjoint, without forming Q."""
+    if not left:
+        return _times_reflections(a, scales, c.T.conj(), True, not transpose).T.conj()
+
+    def step(c: Any, k: Any) -> Any:
+        return _reflected(c, _reflector(a, k), scales[k].conj() if transpose else scales[k]), None
+
+    return lax.scan(step, c, jnp.arange(len(scales)), reverse=not transpose)[0] if c.size and scales.size else c
+
+
 def _qr(a: Any, full_matrices: bool, **_: Any) -> Any:
     size, (packed, scales) = len(a) if full_matrices else min(a.shape), _reflections(a)
     reflectors = jnp.pad(packed, [(0, 0), (0, max(size - a.shape[1], 0))])[:, :size]
@@ -127,4 +138,5 @@ DEFINITIONS: dict[str, Callable[..., Any]] = {
     "tridiagonal_solve": _batched(_tridiagonal_solve, 1),
     "geqrf": _batched(_reflections, 2),
     "householder_product": _batched(_product_of_reflections, 2),
+    "ormqr": _batched(_times_reflections, 2),
 }

@@ -11,6 +11,9 @@ SIDE = 97
 LINE = sp.diags([-1.0, 2.01, -1.0], [-1, 0, 1], (SIDE, SIDE))
 A, B = sp.kronsum(LINE, LINE, "csr"), np.random.default_rng(0).normal(size=SIDE**2)
 CUBED = A @ A @ A  # Its incomplete factors need a shift to stay definite.
+INSULATED = (A - sp.diags(A @ np.ones(SIDE**2))).tocsr()
+IN_TWO_UNITS = (sp.diags(1e3 ** (np.arange(SIDE**2) % 2)) @ A).tocsr()
+SADDLE = sp.bmat([[A[:9000, :9000] + sp.eye(9000), sp.eye(9000, 409)], [sp.eye(409, 9000), None]], "csr")
 
 
 def _levels():
@@ -34,6 +37,10 @@ PROGRAMS = {
     "lobpcg": lambda A, b, levels: solvers.lobpcg(A, b[:, None] ** np.arange(3), M=solvers.ilu(A, 3), largest=False),
     "lobpcg_misled": lambda A, b, levels: solvers.lobpcg(A, _later_modes(A), M=solvers.jacobi(A), largest=False),
     "shifted_ilu": lambda A, b, levels: solvers.cg(CUBED, b, M=solvers.ilu(CUBED, 4), maxiter=50, throw=False),
+    "retraced": lambda A, b, levels: solvers.cg(INSULATED, b - b.mean() + 0.8e-5 * b.std()),
+    "from_the_left": lambda A, b, levels: solvers.gmres(IN_TWO_UNITS, b, M=solvers.jacobi(IN_TWO_UNITS)),
+    "flexible": lambda A, b, levels: solvers.gmres(A, b, M=lambda r: solvers.cg(A, r, maxiter=4, throw=False)[0]),
+    "saddle": lambda A, b, levels: solvers.bicgstab(SADDLE, b * (np.arange(len(b)) >= 9000), M=solvers.ilu(SADDLE, 4)),
     "triangle": lambda A, b, levels: ls.solve_triangular(A, b, lower=True),
 }
 

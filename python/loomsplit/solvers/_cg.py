@@ -10,18 +10,18 @@ from .._operations.elementwise import equal, maximum, sign
 from .._operations.shapes import zeros_like
 from .._symbolic.array import Array, ArrayLike
 from ._operators import definite, inner, ratio
-from ._restarts import Cycle, Info, Progress, choose, solve
+from ._restarts import Cycle, Info, Progress, Stage, choose, solve
 
 
 def _classic(cycle: Cycle) -> tuple[Array, Progress]:
     """Hestenes and Stiefel's: two sums in turn, and 11 vectors."""
 
-    def step(state: Any) -> tuple[Any, Array, Array]:
+    def step(state: Any, share: Array) -> tuple[Any, Array, Array]:
         x, r, p, rz = state
         q = cycle.A(p)
         curvature = inner(p, q)
         alpha = ratio(rz, curvature)
-        x, r = x + alpha * p, r - alpha * q
+        x, r = x + (share * alpha) * p, r - alpha * q
         z = cycle.M(r)
         rz_next = inner(r, z)
         return (x, r, z + ratio(rz_next, rz) * p, rz_next), inner(r, r), equal(curvature, 0) | equal(rz_next, 0)
@@ -50,11 +50,11 @@ def _single(cycle: Cycle) -> tuple[Array, Progress]:
         scalars, is_stuck = _scalars(r, r if z is None else z, w, before)
         return (r, z, w, scalars), is_stuck
 
-    def step(state: Any) -> tuple[Any, Array, Array]:
+    def step(state: Any, share: Array) -> tuple[Any, Array, Array]:
         x, p, q, r, z, w, scalars = state
         alpha, beta, _ = scalars
         p, q = (r if z is None else z) + beta * p, w + beta * q
-        x, r = x + alpha * p, r - alpha * q
+        x, r = x + (share * alpha) * p, r - alpha * q
         rest, is_stuck = measured(r, scalars)
         return (x, p, q, *rest), inner(r, r), is_stuck
 
@@ -71,14 +71,14 @@ def _pipelined(cycle: Cycle) -> tuple[Array, Progress]:
         mw = cycle.preconditioned(w)
         return (r, z, w, mw, cycle.A(w if mw is None else mw), scalars), is_stuck
 
-    def step(state: Any) -> tuple[Any, Array, Array]:
+    def step(state: Any, share: Array) -> tuple[Any, Array, Array]:
         x, p, q, mq, amq, r, z, w, mw, amw, scalars = state
         alpha, beta, _ = scalars
         p, q, amq = (r if z is None else z) + beta * p, w + beta * q, amw + beta * amq
         if z is not None:
             mq = mw + beta * mq
             z = z - alpha * mq
-        x, r, w = x + alpha * p, r - alpha * q, w - alpha * amq
+        x, r, w = x + (share * alpha) * p, r - alpha * q, w - alpha * amq
         rest, is_stuck = measured(r, z, w, scalars)
         return (x, p, q, mq, amq, *rest), inner(r, r), is_stuck
 
@@ -100,5 +100,7 @@ def cg(
     See docs/researchers/solvers.md.
     """
     method = choose({"classic": _classic, "single": _single, "pipelined": _pipelined}, variant, "cg")
-    fallback = _classic if method is _pipelined else None  # For where its recurrences drift faster than it gains.
-    return solve(method, "cg", A, b, x0, rtol, atol, maxiter, definite(M), throw, log, fallback=fallback)
+    stages = [Stage(method, may_stray=True, lowers_error=True)]
+    if method is _pipelined:  # Its recurrences may drift faster than it gains.
+        stages = [stages[0]._replace(may_drift=True), stages[0]._replace(method=_classic)]
+    return solve(stages, "cg", A, b, x0, rtol, atol, maxiter, definite(M), throw, log)

@@ -1,4 +1,4 @@
-"""Saad and Schultz's restarted GMRES, preconditioned from the right. The basis is the rows of one array."""
+"""Saad and Schultz's restarted GMRES. The basis is the rows of one array."""
 
 from __future__ import annotations
 
@@ -20,8 +20,9 @@ from .._storage.complex_numbers import as_real_matrix, from_real_rows
 from .._symbolic.array import Array, ArrayLike
 from ..errors import Invalid
 from ..linalg import solve_triangular
-from ._operators import Map, inner, ratio, vdot
-from ._restarts import Cycle, Info, Progress, choose, solve
+from ._operators import Map, Preconditioner, inner, ratio, vdot
+from ._restarts import Cycle, Info, Progress, Stage, choose, solve
+from ._scales import length as length_of
 
 # From the number of a column and a state: the column down to its diagonal, the element below that, and the next state.
 Arnoldi: TypeAlias = Callable[[Array, Any], tuple[Array, Array, Any]]
@@ -107,6 +108,23 @@ def _single(product: Map, r: Array, length: int) -> tuple[Arnoldi, Any]:
     return step, _Single(basis, first, w, sqrt(inner(w, w)), first * vdot(r, w), square, square, errors)
 
 
+def _flexible(A: Map, M: Map, r: Array, length: int) -> tuple[Arnoldi, Any]:
+    """Saad's: it keeps what `M` makes of each row, so `M` needn't be linear. It projects twice."""
+
+    def step(j: Array, state: tuple[Array, Array, Array]) -> tuple[Array, Array, tuple[Array, Array, Array]]:
+        basis, directions, v = state
+        basis, z = basis.at[j].set(v), M(v)
+        w = A(z)
+        h = _projections(basis, w)
+        u = w - h @ basis
+        again = _projections(basis, u)
+        u = u - again @ basis
+        size = sqrt(inner(u, u))
+        return h + again, size, (basis, directions.at[j].set(z), u * ratio(1, size))
+
+    return step, (zeros((length + 1, len(r)), r.dtype), zeros((length, len(r)), r.dtype), r)
+
+
 def _nearest_to_first_axis(matrix: Array) -> Array:
     """The weights of its columns."""
     if matrix.dtype.kind == "c":
@@ -115,12 +133,11 @@ def _nearest_to_first_axis(matrix: Array) -> Array:
     return solve_triangular(r, q[0])
 
 
-def _gmres(cycle: Cycle, start: Callable[..., tuple[Arnoldi, Any]], restart: int) -> tuple[Array, Progress]:
-    shape, dtype, length = cycle.r.shape, cycle.r.dtype, max(min(restart, cycle.r.size), 1)
-    arnoldi, first = start(lambda v: cycle.A(cycle.M(v.reshape(shape))).ravel(), cycle.r.ravel(), length)
-    places = arange(length + 1)
+def _least_squares(cycle: Cycle, arnoldi: Arnoldi, first: Any, length: int) -> tuple[Array, Any, Progress]:
+    """Builds a basis. Gives the weights of its rows, and Arnoldi's last state."""
+    dtype, places = cycle.r.dtype, arange(length + 1)
 
-    def step(state: Any) -> tuple[Any, Array, Array]:
+    def step(state: Any, _: Array) -> tuple[Any, Array, Array]:
         # `normal` is orthogonal to the columns so far, so its first element is the least residual that they allow.
         j, columns, normal, inside = state
         h, below, inside = arnoldi(j, inside)
@@ -134,8 +151,33 @@ def _gmres(cycle: Cycle, start: Callable[..., tuple[Arnoldi, Any]], restart: int
     # A column that is never reached keeps a lone 1, and so gets no weight.
     state = zeros((), INT64), eye(length, length + 1, 1, dtype=dtype), eye(length + 1, dtype=dtype)[0], first
     state, progress = cycle._replace(limit=minimum(cycle.limit, cycle.iterations + length)).iterate(step, state)
-    weights = _nearest_to_first_axis(state[1].T) * state[3].scales[:length]
-    return cycle.M((weights @ state[3].basis[:length]).reshape(shape)), progress
+    return _nearest_to_first_axis(state[1].T), state[3], progress
+
+
+def _flat(function: Map, like: Array) -> Map:
+    return lambda v: function(v.reshape(like.shape)).ravel()
+
+
+def _from_right(cycle: Cycle, start: Callable[..., tuple[Arnoldi, Any]], restart: int) -> tuple[Array, Progress]:
+    length = max(min(restart, cycle.r.size), 1)
+    arnoldi, first = start(_flat(lambda v: cycle.A(cycle.M(v)), cycle.r), cycle.r.ravel(), length)
+    weights, last, progress = _least_squares(cycle, arnoldi, first, length)
+    return cycle.M(((weights * last.scales[:length]) @ last.basis[:length]).reshape(cycle.r.shape)), progress
+
+
+def _from_left(cycle: Cycle, restart: int) -> tuple[Array, Progress]:
+    """As SciPy's and PETSc's. `M` undoes the units of the rows, which may make the plain residual a bad guide."""
+    size = length_of(z := cycle.M(cycle.r))
+    left = cycle._replace(A=lambda v: cycle.M(cycle.A(v)), M=lambda v: v, r=z * ratio(1, size))
+    correction, progress = _from_right(left, _single, restart)
+    return size * correction, progress
+
+
+def _flexibly(cycle: Cycle, restart: int) -> tuple[Array, Progress]:
+    length = max(min(restart, cycle.r.size), 1)
+    arnoldi, first = _flexible(_flat(cycle.A, cycle.r), _flat(cycle.M, cycle.r), cycle.r.ravel(), length)
+    weights, (_, directions, _), progress = _least_squares(cycle, arnoldi, first, length)
+    return (weights @ directions).reshape(cycle.r.shape), progress
 
 
 def gmres(
@@ -147,6 +189,13 @@ def gmres(
     if (length := integer(restart, "restart")) < 1:
         raise Invalid(f"restart must be 1 or more, but is {length}")
     start = choose({"classic": _classic, "single": _single}, variant, "gmres")
-    method = functools.partial(_gmres, start=start, restart=length)
-    fallback = functools.partial(method, start=_single) if start is _classic else None  # For where its basis decays.
-    return solve(method, "gmres", A, b, x0, rtol, atol, maxiter, M, throw, log, fallback=fallback, keeps_a_basis=True)
+    may_be_nonlinear = callable(M) and not isinstance(M, Preconditioner)
+    stages = [Stage(functools.partial(_from_right, start=start, restart=length), may_drift=start is _classic,
+                    may_stall=M is not None, needs_linear_m=may_be_nonlinear)]
+    if may_be_nonlinear:
+        stages.append(Stage(functools.partial(_flexibly, restart=length), may_stall=True))
+    elif start is _classic:  # For where its basis decays.
+        stages.append(Stage(functools.partial(_from_right, start=_single, restart=length), may_stall=M is not None))
+    if M is not None:
+        stages.append(Stage(functools.partial(_from_left, restart=length), is_from_left=True))
+    return solve(stages, "gmres", A, b, x0, rtol, atol, maxiter, M, throw, log, keeps_a_basis=True)

@@ -5,11 +5,14 @@ from __future__ import annotations
 import functools
 from typing import Any, NamedTuple
 
-from .._operations.elementwise import equal, maximum, sqrt
+from .._base.dtypes import FLOAT64
+from .._operations.elementwise import equal, maximum, sqrt, where
 from .._operations.shapes import zeros_like
 from .._symbolic.array import Array, ArrayLike
 from ._operators import inner, positive, ratio
-from ._restarts import Cycle, Info, Progress, choose, solve
+from ._restarts import Cycle, Info, Progress, Stage, choose, solve
+from ._scales import limits
+from ._trail import Trail
 
 
 class _Lanczos(NamedTuple):
@@ -42,8 +45,10 @@ def _advanced(cycle: Cycle, now: _Lanczos) -> tuple[Array, Array, _Lanczos]:
 
 
 def _minres(cycle: Cycle, merges_sums: bool) -> tuple[Array, Progress]:
-    def step(state: Any) -> tuple[Any, Array, Array]:
-        x, r, w_before, w, lanczos, (cosine, sine, delta_bar, epsilon, phi_bar) = state
+    negligible = float(limits(cycle.r.dtype).eps) ** (2 / 3)
+
+    def step(state: Any, _: Array) -> tuple[Any, Array, Array]:
+        x, r, w_before, w, lanczos, (cosine, sine, delta_bar, epsilon, phi_bar), widest, trail = state
         v, alpha, lanczos = _advanced(cycle, lanczos)
         u, beta = lanczos.u, lanczos.beta
         delta, gamma_bar = cosine * delta_bar + sine * alpha, sine * delta_bar - cosine * alpha
@@ -59,14 +64,18 @@ def _minres(cycle: Cycle, merges_sums: bool) -> tuple[Array, Progress]:
             expanded = old * old * inner(r, r) - 2 * old * new * inner(r, u) + new * new * inner(u, u)
             r, squared_residual = old * r - new * u, maximum(expanded, 0)
         scalars = cosine, sine, delta_bar, epsilon, phi_bar
-        return (x + phi * w, r, w_before, w, lanczos, scalars), squared_residual, equal(beta, 0)
+        # Once A takes the residual to nearly nothing, x is a least-squares solution, and a singular A would blow it up.
+        widest = maximum(widest, alpha * alpha + beta * beta)
+        ends = trail.has_strayed | (gamma_bar * gamma_bar + delta_bar * delta_bar <= negligible * widest)
+        trail = Trail(where(ends, trail.weight, 1 / squared_residual.astype(FLOAT64)), trail.steps + ~ends, ends)
+        return (x + phi * w, r, w_before, w, lanczos, scalars, widest, trail), squared_residual, equal(beta, 0)
 
     nothing, zero = zeros_like(cycle.r), cycle.zero()
     lanczos = _lanczos(cycle, nothing, zero, cycle.r, merges_sums)
     r = cycle.r if cycle.has_preconditioner else None
     scalars = zero - 1, zero, zero, zero, lanczos.beta
-    state, progress = cycle.iterate(step, (nothing, r, nothing, nothing, lanczos, scalars))
-    return state[0], progress
+    state, progress = cycle.iterate(step, (nothing, r, nothing, nothing, lanczos, scalars, zero, Trail.start()))
+    return state[0], progress._replace(trail=state[-1])
 
 
 def minres(
@@ -76,4 +85,4 @@ def minres(
 ) -> tuple[Array, Info]:
     """Solves `A @ x = b` for a symmetric `A`, which may be indefinite. `M` is positive definite."""
     method = functools.partial(_minres, merges_sums=choose({"classic": False, "single": True}, variant, "minres"))
-    return solve(method, "minres", A, b, x0, rtol, atol, maxiter, positive(M), throw, log)
+    return solve([Stage(method, may_stray=True)], "minres", A, b, x0, rtol, atol, maxiter, positive(M), throw, log)

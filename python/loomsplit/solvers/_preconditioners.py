@@ -9,7 +9,7 @@ import numpy as np
 
 from .. import random
 from .._base.arguments import integer
-from .._base.dtypes import expect_real, real_dtype
+from .._base.dtypes import DType, expect_real, real_dtype
 from .._base.tracing import current_trace
 from .._composed.decompositions import eigvalsh
 from .._composed.elementwise import isinf
@@ -17,7 +17,8 @@ from .._composed.matrices import diag
 from .._operations.effects import check
 from .._operations.elementwise import abs, equal, minimum, not_equal, sign, sqrt, where
 from .._operations.reductions import argmax
-from .._operations.shapes import ones, zeros, zeros_like
+from .._operations.shapes import arange, ones, zeros, zeros_like
+from .._program.control import cond
 from .._program.scan import scan
 from .._sparse.factors import Factorization, Factors
 from .._sparse.matrix import SparseMatrix, csr_matrix
@@ -25,10 +26,11 @@ from .._sparse.pattern import Pattern
 from .._symbolic.array import Array, ArrayLike, asarray, hoisted
 from ..errors import Invalid
 from ._operators import Map, Matrix, Need, Preconditioner, as_map, by_rows, float_dtype, inner, ratio, square_matrix
-from ._scales import length
+from ._scales import length, shrinker
 
 _LANCZOS_STEPS = 10
 _MARGIN = 1.1  # Those steps come within a few percent of the greatest eigenvalue, from below.
+_WEAK = 16  # A constraint's diagonal is less than its row's sum of magnitudes by more than this factor.
 
 
 def _diagonal(matrix: Matrix) -> Array:
@@ -40,13 +42,26 @@ def inverse_diagonal(matrix: Matrix) -> Array:
     return 1 / where(equal(diagonal, 0), 1, diagonal)
 
 
+def _sizes_of_rows(matrix: Matrix, dtype: DType) -> Array:
+    """The sums of their entries' magnitudes."""
+    if isinstance(matrix, SparseMatrix):
+        return matrix.with_stored(abs(matrix.stored).astype(dtype)) @ ones(matrix.shape[1], dtype)
+    return abs(matrix).astype(dtype).sum(1)
+
+
 def jacobi(A: Any) -> Preconditioner:
     """Divides by the diagonal. A zero there counts as 1."""
     inverse = inverse_diagonal(square_matrix(A, "jacobi"))
     return Preconditioner(len(inverse), lambda r: by_rows(inverse, r))
 
 
-def greatest_eigenvalue(product: Map, like: Array) -> Array:
+def _steps_to_be_sure(size: int) -> int:
+    """A lone eigenvalue beyond the margin would make the polynomial indefinite. By Kuczynski and Wozniakowski's bound,
+    so many steps from noise miss it once in 10,000 times at most."""
+    return math.ceil((math.log(1.648e4 * math.sqrt(max(size, 1))) / math.sqrt(1 - 1 / _MARGIN) + 1) / 2)
+
+
+def greatest_eigenvalue(product: Map, like: Array, steps: int = _LANCZOS_STEPS) -> Array:
     """Of a symmetric operator, by magnitude, with a margin."""
 
     def step(state: Any, _: None) -> tuple[Any, Any]:
@@ -59,7 +74,7 @@ def greatest_eigenvalue(product: Map, like: Array) -> Array:
 
     v = random.uniform(random.key(0), like.shape, real_dtype(like.dtype), -1, 1).astype(like.dtype)
     start = zeros_like(v), v / sqrt(inner(v, v)), zeros((), real_dtype(v.dtype))
-    _, (alphas, betas) = scan(step, start, length=_LANCZOS_STEPS, name="chebyshev_bound")
+    _, (alphas, betas) = scan(step, start, length=steps, name="chebyshev_bound")
     values = eigvalsh(diag(alphas) + diag(betas[:-1], -1))
     return _MARGIN * values[argmax(abs(values))]
 
@@ -92,7 +107,8 @@ def _of_function(product: Map, degree: int) -> Map:
 
     def solve(r: Array) -> Array:
         def make() -> Map:
-            return polynomial(product, asarray, degree, greatest_eigenvalue(product, r), None)
+            upper = greatest_eigenvalue(product, r, _steps_to_be_sure(r.size))
+            return polynomial(product, asarray, degree, upper, None)
 
         if (r.shape, r.dtype) not in made:
             made[r.shape, r.dtype] = trace.outside(depth, make)
@@ -117,7 +133,10 @@ def chebyshev(A: Any, degree: int = 3, *, bounds: tuple[ArrayLike, ArrayLike] | 
     inverse, product = inverse_diagonal(matrix), as_map(matrix, "chebyshev's A")
     if bounds is None:
         root = sqrt(abs(inverse))
-        upper, lower = abs(greatest_eigenvalue(lambda v: root * product(root * v), inverse)), None
+        estimate = greatest_eigenvalue(lambda v: root * product(root * v), inverse, _steps_to_be_sure(len(root)))
+        # Gershgorin's bound also holds for rows in different units, which mislead the estimate.
+        sure = (abs(inverse) * _sizes_of_rows(matrix, root.dtype)).max() if len(root) else abs(estimate)
+        upper, lower = minimum(abs(estimate), sure), None
     else:
         upper, lower = asarray(bounds[1]).astype(inverse.dtype), asarray(bounds[0]).astype(inverse.dtype)
     return Preconditioner(len(inverse), polynomial(product, lambda r: by_rows(inverse, r), degree, upper, lower))
@@ -161,6 +180,33 @@ def _positive(matrix: Matrix, diagonal: Array) -> tuple[SparseMatrix, Array]:
     shares = coupling * ratio(coupling, abs(diagonal).take(pattern.columns()))
     schur = rows.with_stored(shares) @ ones(len(signs), diagonal.dtype)
     return rows.with_stored(where(equal(own, other), own * rows.stored, 0)), abs(diagonal) + schur
+
+
+def _with_cut_constraints(matrix: SparseMatrix, diagonal: Array, blocks: int) -> Array:
+    """A constraint's row gets its pivot from eliminating the unknowns that it binds, and other blocks may hold those.
+
+    Its diagonal gains an estimate of that part of the Schur complement. Only products are taken, so workers share it.
+    """
+    size, dtype = len(diagonal), diagonal.dtype
+    if blocks == 1 or not matrix.stored_count:
+        return diagonal
+    is_weak = _WEAK * abs(diagonal) < _sizes_of_rows(matrix, dtype)
+
+    def completed() -> Array:
+        unit = shrinker(diagonal)
+        scaled = matrix.with_stored(unit * matrix.stored.astype(dtype))
+        squares, inverse = scaled.with_stored(scaled.stored**2), where(is_weak, 0, ratio(1, unit * diagonal))
+        block = (arange(size) // -(-size // blocks)).astype(dtype)
+        whole, first, second = (squares @ (abs(inverse) * weight) for weight in (1, block, block * block))
+        outside = minimum(whole, second - 2 * block * first + block * block * whole)  # Each by its squared distance.
+        # The constraints' columns may have another sign and unit than their rows.
+        probe = where(is_weak, random.uniform(random.key(0), (size,), dtype, -1, 1), 0)
+        factor = ratio(inner(probe, scaled @ (inverse * (scaled @ probe))), inner(probe, whole * probe))
+        schur = factor * outside / unit
+        return where(is_weak & (_WEAK * outside > whole) & (abs(schur) > abs(diagonal)), diagonal - schur, diagonal)
+
+    result: Array = cond(is_weak.any(), completed, lambda: diagonal)
+    return result
 
 
 def ssor(A: Any, blocks: int | None = None, *, omega: ArrayLike = 1.0, shift: ArrayLike = 0.0) -> Preconditioner:
@@ -232,6 +278,7 @@ def ilu(A: Any, blocks: int | None = None, *, shift: ArrayLike = 0.0) -> Precond
     if not len(diagonal):
         return Preconditioner(0, asarray)
     rows = by_compressed_rows(matrix)
-    plain, definite = (
-        Factors.of(rows, diagonal, count, kind) for kind in (Factorization.ILU, Factorization.DEFINITE_ILU))
+    pivots = hoisted(lambda: _with_cut_constraints(rows, diagonal, count), rows.stored, diagonal)
+    plain = Factors.of(rows, pivots, count, Factorization.ILU)
+    definite = Factors.of(rows, diagonal, count, Factorization.DEFINITE_ILU)
     return IncompleteLU(*OfMatrix.arrays_of(rows), diagonal, *plain, definite.values)

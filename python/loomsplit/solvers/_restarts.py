@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import builtins
 import functools
-from collections.abc import Callable, Mapping
+import math
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 from .._base.dtypes import FLOAT64, INT64, DType, real_dtype
@@ -18,12 +19,14 @@ from .._program.vmap import map_columns
 from .._symbolic.array import Array, ArrayLike, asarray
 from ..errors import Invalid, InvalidType
 from ._operators import Map, as_map, as_operator, float_dtype, inner, ratio
-from ._scales import halves, limits, shrinker
+from ._scales import halves, length, limits, shrinker
+from ._trail import FAR, Trail
 
 _NEEDS = {"cg": "A must be symmetric and definite", "minres": "A must be symmetric"}
 _LEEWAY = 16  # How far two measurements of a residual may differ by rounding.
 _MOST_FOR_BASES = 4096  # Beyond so many rows, one basis at a time is quicker than one for each column at once.
 _MOST_SETBACKS = 3  # A residual may rise for a while, though the error falls.
+_SLOW = 0.99  # A cycle that leaves more of the residual has as good as stalled.
 
 
 class Info(NamedTuple):
@@ -36,10 +39,11 @@ class Progress(NamedTuple):
     iterations: Array
     squared_residual: Array  # As the method's recurrence has it.
     is_stuck: Array  # It has met a zero that it would divide by.
+    trail: Trail
 
 
-# Gives the next state, its squared residual, and whether it is stuck.
-Step: TypeAlias = Callable[[Any], tuple[Any, Array, Array]]
+# From a state and the share of the step that `x` takes: the next state, its squared residual, and whether it is stuck.
+Step: TypeAlias = Callable[[Any, Array], tuple[Any, Array, Array]]
 
 
 class Cycle(NamedTuple):
@@ -55,20 +59,25 @@ class Cycle(NamedTuple):
     goal: Array
     iterations: Array  # Of earlier cycles.
     limit: Array
+    setbacks: Array  # How many of the last cycles gained nothing.
+    whole_weight: Array  # Of the trail that it retraces, or else infinite.
     name: str
     report: Callable[[Array], None]
 
     def iterate(self, step: Step, state: Any) -> tuple[Any, Progress]:
         def goes_on(both: tuple[Any, Progress]) -> Array:
-            iterations, squared_residual, is_stuck = both[1]
-            return (squared_residual > self.goal * self.goal) & (iterations < self.limit) & ~is_stuck
+            iterations, squared_residual, is_stuck, trail = both[1]
+            is_lost = is_stuck | trail.has_passed(self.goal)
+            return (squared_residual > self.goal * self.goal) & (iterations < self.limit) & ~is_lost
 
         def body(both: tuple[Any, Progress]) -> tuple[Any, Progress]:
-            state, squared_residual, is_stuck = step(both[0])
+            trail = both[1].trail
+            state, squared_residual, is_stuck = step(both[0], (1 - trail.weight / self.whole_weight).astype(real))
             self.report(squared_residual)
-            return state, Progress(both[1].iterations + 1, squared_residual, is_stuck)
+            return state, Progress(both[1].iterations + 1, squared_residual, is_stuck, trail.after(squared_residual))
 
-        start = Progress(self.iterations, ones((), real_dtype(self.r.dtype)), zeros((), bool))
+        real = real_dtype(self.r.dtype)
+        start = Progress(self.iterations, ones((), real), zeros((), bool), Trail.start())
         state, progress = while_loop(goes_on, body, (state, start), name=self.name)
         return state, progress
 
@@ -83,6 +92,24 @@ class Cycle(NamedTuple):
 Method: TypeAlias = Callable[[Cycle], tuple[Array, Progress]]
 
 
+class Stage(NamedTuple):
+    """A method, and how its cycles are judged. Where one stalls, the solver's next takes over."""
+
+    method: Method
+    may_drift: bool = False  # It hands over once it has taken far more iterations than exact arithmetic would.
+    may_stall: bool = False  # It hands over where it gains next to nothing.
+    needs_linear_m: bool = False  # It hands over once a cycle's result isn't what its recurrence promised.
+    may_stray: bool = False  # Its trail is retraced if it does.
+    is_erratic: bool = False  # Its residual rises and falls, and it outlives breakdowns.
+    lowers_error: bool = False  # Its last iterate is its best, even if the residual has risen.
+    is_from_left: bool = False  # It lowers `M(r)`, and not `r`.
+
+
+class _Best(NamedTuple):
+    x: Array
+    size: Array
+
+
 class _State(NamedTuple):
     x: Array
     r: Array  # The residual over its length.
@@ -90,6 +117,9 @@ class _State(NamedTuple):
     least: Array  # Of the sizes so far.
     setbacks: Array  # The cycles since that one.
     progress: Progress
+    rewinds: Array  # The last cycle was dropped. The next takes no step, and only works out `r` again.
+    retraces: Array  # The next follows the dropped one's trail.
+    best: _Best | None  # Only for a solver that may give up without failing the run.
 
 
 def choose(variants: Mapping[str, Any], variant: str, solver: str) -> Any:
@@ -116,7 +146,7 @@ def _verdicts(state: _State, converged: Array, only_rounds: Array, limit: Array)
 
 def _expect_convergence(name: str, dtype: DType, maxiter: ArrayLike, verdicts: list[Array]) -> None:
     needs = _NEEDS.get(name, "A must not be singular")
-    advice = f"{needs}, and may need a better M; throw=False gives the last x and its residual"
+    advice = f"{needs}, and may need a better M; throw=False gives the best x and its residual"
     given = f" ({maxiter:,})" if isinstance(maxiter, int) else ""
     failures = (
         "met a NaN or an infinity",
@@ -141,9 +171,8 @@ def _near_one(M: Map | None, r: Array) -> tuple[Map, Array]:
 
 
 def solve(
-    method: Method, name: str, A: Any, b: ArrayLike, x0: ArrayLike | None, rtol: ArrayLike, atol: ArrayLike,
-    maxiter: ArrayLike | None, M: Any, throw: bool, log_name: str | None, outlives_breakdowns: bool = False,
-    fallback: Method | None = None, keeps_a_basis: bool = False,
+    stages: Sequence[Stage], name: str, A: Any, b: ArrayLike, x0: ArrayLike | None, rtol: ArrayLike, atol: ArrayLike,
+    maxiter: ArrayLike | None, M: Any, throw: bool, log_name: str | None, keeps_a_basis: bool = False,
 ) -> tuple[Array, Info]:
     if A is None:
         raise InvalidType(f"{name} needs a matrix or a function, but A is None")
@@ -158,7 +187,7 @@ def solve(
 
     def of_one(own: list[Array]) -> tuple[Array, Info, list[Array]]:
         start = own[1] if x0 is not None else None
-        return _solve(method, name, A, own[0], start, rtol, atol, most, M, log_name, outlives_breakdowns, fallback)
+        return _solve(stages, name, A, own[0], start, rtol, atol, most, M, log_name, keeps_best=not throw)
 
     sides = [given] if x0 is None else [given, guess]
     if not has_columns:
@@ -174,9 +203,28 @@ def solve(
     return x, info
 
 
+def _either(condition: Array, one: Any, other: Any) -> Any:
+    """Of two like records."""
+    if isinstance(one, tuple):
+        return type(one)(*(_either(condition, *pair) for pair in zip(one, other)))
+    return one if one is other else where(condition, one, other)
+
+
+def _has_more_energy_than_zero(x: Array, product: Array, b: Array) -> Array:
+    """For a definite matrix that means a greater error, which a greater residual alone doesn't."""
+    direction, factor = shrinker(x) * x, shrinker(product)
+    return ratio(inner(direction, factor * b), inner(direction, factor * product)) < 0.5
+
+
+def _is_worth_retracing(stage: Stage, progress: Progress, left: Array, limit: Array) -> Array:
+    """`left` is the share of the true residual that the cycle has left."""
+    is_lost = progress.trail.has_strayed & ~(left * left * progress.trail.weight <= 1.1)
+    return is_lost | ((progress.iterations >= limit) & (left > 1)) if stage.is_erratic else is_lost
+
+
 def _solve(
-    method: Method, name: str, A: Any, given: Array, x0: Array | None, rtol: ArrayLike, atol: ArrayLike,
-    maxiter: ArrayLike, M: Any, log_name: str | None, outlives_breakdowns: bool, fallback: Method | None,
+    stages: Sequence[Stage], name: str, A: Any, given: Array, x0: Array | None, rtol: ArrayLike, atol: ArrayLike,
+    maxiter: ArrayLike, M: Any, log_name: str | None, keeps_best: bool,
 ) -> tuple[Array, Info, list[Array]]:
     side, product = given.astype(float_dtype(A, given)), as_map(A, f"{name}'s A")
     real = real_dtype(side.dtype)
@@ -199,52 +247,68 @@ def _solve(
     tolerance = maximum(scalar(rtol, "rtol").astype(FLOAT64) * size, scalar(atol, "atol").astype(FLOAT64) / unit)
     if x0 is not None:
         x = where(equal(size, 0), 0, x0.astype(x.dtype))
-        r, size = measured(side - product(x))
+        guessed_r, guessed_size = measured(side - (guessed := product(x)))
+        is_useless = (guessed_size > size) & _has_more_energy_than_zero(x, guessed, side)
+        x, r, size = where(is_useless, 0, x), where(is_useless, r, guessed_r), where(is_useless, size, guessed_size)
     near_one = functools.partial(_near_one, None if M is None else as_map(M, f"{name}'s M"))
     first_m, first_factor = near_one(r)
-    both_factors = first_factor * shrinker(product(first_m(r)))
+    first_product = product(first_m(r))
+    both_factors, eps = first_factor * shrinker(first_product), float(limits(real).eps)
+    is_sound = isfinite(max(abs(first_product))) if side.size else ones((), bool)  # Else NaN must show in x.
+    none, no = zeros((), INT64), zeros((), bool)
 
     def goes_on(limit: Array, state: _State) -> Array:
-        has_hope = isfinite(state.size) & (state.setbacks < _MOST_SETBACKS)
-        return (state.size > tolerance) & has_hope & (state.progress.iterations < limit)
+        has_hope = isfinite(state.size) & (state.setbacks < _MOST_SETBACKS) & (state.progress.iterations < limit)
+        return state.rewinds | state.retraces | ((state.size > tolerance) & has_hope)
 
-    def restart(method: Method, limit: Array, state: _State) -> _State:
+    def restart(stage: Stage, limit: Array, state: _State) -> _State:
         def report(squared_residual: Array) -> None:
             if log_name is not None:
                 log(log_name, (sqrt(squared_residual) * state.size * unit).astype(real))
 
+        before, goes_back = state.progress, state.rewinds | state.retraces
         # A method that has wrongly thought itself done is given a margin for its rounding.
-        goal = tolerance / state.size * where(equal(state.progress.squared_residual, 0), 0.5, 1)
-        goal = maximum(goal, float(limits(real).eps)).astype(real)  # Below that, a recurrence follows only rounding.
+        goal = tolerance / state.size * where(equal(before.squared_residual, 0), 0.5, 1)
+        # Below `eps`, a recurrence follows only rounding.
+        goal = maximum(where(state.retraces, 0, goal), eps).astype(real)
         scaled_m, m_factor = near_one(state.r)
         factor = (both_factors / m_factor).astype(real)
-        correction, progress = method(Cycle(
-            lambda v: factor * product(v), scaled_m, M is not None, state.r, goal, state.progress.iterations, limit,
-            name, report,
+        first = where(goes_back, limit - state.retraces * before.trail.steps, before.iterations)
+        correction, progress = stage.method(Cycle(
+            lambda v: factor * product(v), scaled_m, M is not None, state.r, goal, first, limit, state.setbacks,
+            where(state.retraces, before.trail.weight, math.inf), name, report,
         ))
-        better = state.x + (state.size * factor * unit).astype(real) * correction
+        better = where(state.rewinds, state.x, state.x + (state.size * factor * unit).astype(real) * correction)
         r, size = measured(side - product(better))
-        left = where(progress.squared_residual <= goal * goal, 0, progress.squared_residual)
-        improves = size < state.least
-        if outlives_breakdowns:  # Its residual rises and falls, and only a first step would break down again.
-            improves = improves | (progress.is_stuck & (progress.iterations > state.progress.iterations + 1))
+        judged = state.size * length(scaled_m(state.r)) / m_factor if stage.is_from_left else size
+        improves = judged < where(goes_back | stage.may_stall, _SLOW, 1) * state.least
+        if stage.is_erratic:  # Only a first step would break down again.
+            improves = improves | (progress.is_stuck & (progress.iterations > before.iterations + 1) & ~goes_back)
         setbacks = where(improves, 0, state.setbacks + 1)
-        return _State(better, r, size, minimum(size, state.least), setbacks, progress._replace(squared_residual=left))
+        if stage.needs_linear_m:
+            is_as_promised = size / state.size <= 1.1 * sqrt(progress.squared_residual) + eps**0.5
+            setbacks = where(is_as_promised, setbacks, _MOST_SETBACKS)
+        left = where(progress.squared_residual <= goal * goal, 0, progress.squared_residual)
+        progress = _either(goes_back, before, progress._replace(squared_residual=left))
+        best = state.best and _either((size < state.best.size) & (size > tolerance), _Best(better, size), state.best)
+        after = _State(better, r, size, minimum(judged, state.least), setbacks, progress, no, no, None)
+        if stage.may_stray:
+            is_due = _is_worth_retracing(stage, progress, size / state.size, limit) & ~(size <= tolerance) & is_sound
+            waiting = state._replace(r=r, progress=progress, rewinds=~goes_back, retraces=state.rewinds, best=None)
+            after = _either(state.rewinds | (is_due & ~goes_back), waiting, after)
+        return after._replace(best=best)
 
-    def cycles(method: Method, limit: Array, start: _State) -> _State:
-        condition, body = functools.partial(goes_on, limit), functools.partial(restart, method, limit)
-        end: _State = while_loop(condition, body, start, name=f"{name}_restarts")
-        return end
-
-    none = zeros((), INT64)
-    state = _State(x, r, size, size, none, Progress(none, ones((), real), zeros((), bool)))
-    if fallback is not None:  # Without rounding, as many iterations as there are unknowns would do.
-        state = cycles(method, minimum(limit, 2 * side.size + 1000), state)
-        method, state = fallback, state._replace(least=state.size, setbacks=none)
-    end = cycles(method, limit, state)
+    progress = Progress(none, ones((), real), no, Trail.start())
+    end = _State(x, r, size, size, none, progress, no, no, _Best(x, size) if keeps_best else None)
+    for stage in stages:
+        # Without rounding, as many iterations as there are unknowns would do.
+        most = minimum(limit, 2 * side.size + 1000) if stage.may_drift else limit
+        start = end._replace(least=end.size + (math.inf if stage.is_from_left else 0), setbacks=none)
+        condition, body = functools.partial(goes_on, most), functools.partial(restart, stage, most)
+        end = while_loop(condition, body, start, name=f"{name}_restarts")
     # Beside a huge x, as of a singular matrix, a residual can round to nothing. By halves it rounds otherwise.
     high, low = halves(end.x)
-    left, eps = side - product(high) - product(low), float(limits(real).eps)
+    left = side - product(high) - product(low)
     # A penalty's row of b excuses only its own rounding, and must not hide the light rows.
     _, again = measured(where(abs(left) <= _LEEWAY * eps * abs(side), 0, left))
     lightest = min(where(equal(side, 0), greatest, abs(side))) if side.size else greatest
@@ -256,5 +320,9 @@ def _solve(
     is_subnormal = end.size * unit <= tiny * side.size**0.5
     has_decayed = is_subnormal & (largest < tiny / eps) & (end.progress.iterations < limit)
     converged = ((end.size <= tolerance) | has_decayed) & isfinite(end.size)
-    info = Info(end.progress.iterations, (end.size * unit).astype(real), converged)
-    return end.x, info, _verdicts(end, converged, again <= tolerance, limit)
+    result = _Best(end.x, end.size)
+    if end.best is not None:
+        leeway = where((end.progress.iterations >= limit) & stages[-1].lowers_error, FAR, 1)
+        result = _either(converged | (end.size <= leeway * end.best.size) | ~is_sound, result, end.best)
+    info = Info(end.progress.iterations, (result.size * unit).astype(real), converged)
+    return result.x, info, _verdicts(end, converged, again <= tolerance, limit)

@@ -13,7 +13,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Lost work | [Only recomputed](../recomputed-work.md): **one worker machine**, **[a worker's stop while the store and then the scheduler fail](stops_while_the_store_is_down.md)**, [a long iteration after quick ones](stop_gives_up_on_a_long_iteration.md), and [a killed Python](killed_python_leaves_its_dir_locked.md) |
 | Wrong values | **[Tables with another's bytes](table_guess_wins_over_a_rival.md)**, **[PyTorch state outside Python, a logger's level, and a count read through `vars`](../rehearsing.md)**, and [equal damage in two answers from S3](s3_reads_without_tls_go_unchecked.md) with `unchecked_http` |
 | Coordinators | **[third_does_not_vouch_after_a_backup](third_does_not_vouch_after_a_backup.md)** (no fix is possible), **two empty disks of five** without a sixth voter, **[logs that differ after a leader's snapshot](snapshot_of_a_running_coordinator.md)**, and [a script that leaves etcd behind](etcd_wrapper_never_restarts.md) |
-| The scheduler | [A takeover that needs the only copy](takeover_waits_for_paused_machine.md), and [a drain of a machine that is away](drain_forgets_absent_machine.md) |
+| The scheduler | [A takeover that needs the only copy](takeover_waits_for_paused_machine.md) |
 | PyTorch | **A stored fake tensor that other threads meet**, **a cache that an eager call fills**, **[a counter that times a logging function of your own](torch_counts_of_calls.md)**, and extra state that holds a string |
 | Figures | [`planned_bytes`](figures_run_ahead_of_the_record.md) |
 | Refusals | [An unused weight beside what looks like a cache](imports_miss_more_spellings.md), and a large NumPy array that each call of a PyTorch model changes |

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "coordinator/scheduler/fleet/absentees.h"
 #include "coordinator/scheduler/fleet/link_prober.h"
 #include "coordinator/scheduler/queue/silent_heads.h"
 
@@ -517,6 +518,7 @@ void Scheduler::tend_workers() {
   for (const auto& [id, holder] : context_.pool.holders()) tend_copies(*holders.emplace_back(holder));
   for (const Room& room : Room::around(holders)) tend_room(room);
   if (beat) ask_for_room();
+  if (beat) record_machines(context_);
 }
 
 void Scheduler::send_heartbeat(const Worker& worker) {

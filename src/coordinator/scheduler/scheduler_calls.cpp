@@ -1,6 +1,7 @@
 // How the scheduler answers calls.
 #include <cmath>
 
+#include "coordinator/scheduler/fleet/absentees.h"
 #include "coordinator/scheduler/scheduler.h"
 
 namespace loomsplit::coordinator {
@@ -250,6 +251,7 @@ std::vector<WorkerView> Scheduler::answer(const Caller& /*caller*/, const call::
                      Room(*worker).used_bytes() + worker->room_left, hello.rack,
                      evidence.keeps_out(hello) || evidence.slowdown(hello.machine) > 1});
   }
+  std::ranges::move(absent_workers(context_), std::back_inserter(views));
   return views;
 }
 
@@ -262,7 +264,8 @@ std::string_view Scheduler::state_of(const Worker& worker) const {
 std::monostate Scheduler::answer(const Caller& caller, const call::Drain& drain) {
   require_admin(caller, "drain workers");
   std::set<std::string> names = context_.registry.cluster().drained;
-  bool known = names.contains(drain.name);
+  bool known = names.contains(drain.name) || context_.registry.cluster().machines.contains(drain.name);
+  for (const WorkerView& absent : absent_workers(context_)) known |= absent.id == drain.name;
   for (const auto& [id, worker] : context_.pool.all()) {
     if (id != drain.name && worker.hello.machine != drain.name) continue;
     known = true;
@@ -271,9 +274,7 @@ std::monostate Scheduler::answer(const Caller& caller, const call::Drain& drain)
             "the whole machine {} is drained: undrain that", worker.hello.machine);
     names.erase(id);
   }
-  if (!known)
-    fail(ErrorKind::not_found,
-         "there is no worker or machine '{:.256}', or it has been away since the scheduler changed", drain.name);
+  if (!known) fail(ErrorKind::not_found, "there is no worker or machine '{:.256}'", drain.name);
   if (drain.drained) {
     names.insert(drain.name);
   } else {
@@ -330,6 +331,8 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& count) {
                 .connected = static_cast<uint32_t>(context_.pool.connected())};
   census.counters.compiles = context_.plans.compiles();
   for (const auto& [id, worker] : context_.pool.all()) ++census.workers[std::string(state_of(worker))];
+  for (const WorkerView& absent : absent_workers(context_)) ++census.workers[absent.state];
+  if (const auto warning = warning_of_absentees(context_)) census.problems.push_back(*warning);
   census.is_storing = count.leaver ? holds_up(*count.leaver) : is_storing();
   handover_.describe(census, context_.now());
   std::ranges::copy(context_.pool.evidence().warnings(), std::back_inserter(census.problems));

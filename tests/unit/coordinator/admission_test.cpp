@@ -535,15 +535,6 @@ TEST(Queue, AGraphIsReadAgainOnceTheStoreIsBack) {
   EXPECT_TRUE(world.executing(run));
 }
 
-TEST(Drain, ANewSchedulerSaysThatAMachineMayBeAway) {
-  World world(2, {}, /*per_machine=*/1);
-  world.replace_scheduler();
-  world.join(0);
-  EXPECT_THAT([&] { world.ask(call::Drain{"m1"}); }, testing::ThrowsMessage<Error>(HasSubstr("has been away")));
-  world.join(1);
-  world.ask(call::Drain{"m1"});
-}
-
 TEST(Drain, MovesRunsOffWithoutAStrikeAndOutlivesTheScheduler) {
   World world(4, {}, /*per_machine=*/2);
   const RunId run = world.submit({.devices = 4});

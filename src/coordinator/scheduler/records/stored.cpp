@@ -10,7 +10,7 @@ namespace {
 template <class T>
 constexpr uint8_t kFormatVersion = 1;
 template <>
-constexpr uint8_t kFormatVersion<ClusterRecord> = 2;
+constexpr uint8_t kFormatVersion<ClusterRecord> = 3;
 template <>
 constexpr uint8_t kFormatVersion<RunRecord> = 6;
 template <>
@@ -149,6 +149,7 @@ T from_stored(ByteView bytes) {
   const auto version = static_cast<uint8_t>(bytes.front());
   if constexpr (std::same_as<T, ClusterRecord>) {
     if (version == 1) return codec::decode<Earlier<T, 1>>(bytes.substr(1)).value;
+    if (version == 2) return codec::decode<Earlier<T, 2>>(bytes.substr(1)).value;
   }
   if constexpr (std::same_as<T, RunDetail>) {
     if (version == 1) return upgrade(codec::decode<DetailVersion1>(bytes.substr(1)));

@@ -457,6 +457,15 @@ struct RunRecord {
 
 constexpr Duration kAgeSavedEvery = std::chrono::minutes(1);
 
+/// One with workers.
+struct KnownMachine {
+  uint32_t workers = 0;
+  std::optional<double> away_since;  ///< The cluster's age.
+
+  bool operator==(const KnownMachine&) const = default;
+  void serialize(auto& archive) { archive(workers, away_since); }
+};
+
 struct ClusterRecord {
   RunId next_run = 1;             ///< No run below this is ever made again, even after its record is gone.
   std::set<std::string> drained;  ///< Workers and machines.
@@ -466,11 +475,16 @@ struct ClusterRecord {
   double age = 0;
   /// The memory of the workers, with those that were lost lately. It tells the next scheduler whether some are away.
   uint64_t workers_bytes = 0;
+  std::map<std::string, KnownMachine> machines;  ///< See fleet/absentees.h.
 
   void serialize_version_1(auto& archive) { archive(next_run, drained, limits, age); }
-  void serialize(auto& archive) {
+  void serialize_version_2(auto& archive) {
     serialize_version_1(archive);
     archive(workers_bytes);
+  }
+  void serialize(auto& archive) {
+    serialize_version_2(archive);
+    archive(machines);
   }
 };
 

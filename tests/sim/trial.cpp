@@ -164,11 +164,12 @@ class Trial {
     return target;
   }
 
-  bool is_made_for(const plan::Plan& plan, const partition::Target& target) const {
+  bool is_made_for(const plan::Plan& plan, const partition::Target& target,
+                   const partition::PassWatcher& watch = {}) const {
     const auto encoded = [](const plan::WorkerPlan& worker) { return plan::encode(worker); };
     return std::ranges::equal(plan.workers,
-                              partition::partition(program_.graph, target, known_inputs(program_)).workers, {}, encoded,
-                              encoded);
+                              partition::partition(program_.graph, target, known_inputs(program_), watch).workers, {},
+                              encoded, encoded);
   }
 
   /// The program lacks the loops that the compiler makes, so the reference runs the graph that they first appear in.
@@ -190,9 +191,10 @@ class Trial {
     };
     plan::Plan plan = partition::partition(program_.graph, target, known_inputs(program_), watch);
     partition::verify(plan);
-    size_t chosen = in_pieces.size() - 1;
-    while (chosen > 0 && !is_made_for(plan, low_memory(target, chosen))) --chosen;
-    note_rounds(plan, in_pieces[chosen]);
+    // A try without pipelines may come between, so the graph is that of the compile which gives the plan again.
+    size_t tries = std::min<size_t>(in_pieces.size() - 1, 2);
+    while (tries > 0 && !is_made_for(plan, low_memory(target, tries), watch)) --tries;
+    note_rounds(plan, tries > 0 ? in_pieces.back() : in_pieces.front());
     if (random_.chance(0.05)) expect(is_made_for(plan, target), "plan: the same graph and target give another plan");
     plan_ = std::make_shared<plan::Plan>(std::move(plan));
     note_plan(*plan_, target, outcome_.coverage);

@@ -93,6 +93,9 @@ class Stream {
   Transfer read_some(std::span<char> buffer);
   /// After a wait, offer the same bytes again. They may have moved, and more may follow them.
   Transfer write_some(ByteView bytes);
+  /// In TLS, for a caller that writes to `fd` by itself: appends the records of these bytes. All of those must leave,
+  /// in their order, before anything else is written.
+  void seal(ByteView bytes, Bytes& records);
 
  private:
   Transfer outcome_of_tls(int result, size_t bytes);

@@ -19,6 +19,9 @@ constexpr int kMoreFollows = 1 << 30;
 /// OpenSSL frees its buffer whenever that is empty, and the allocator would map a larger one anew each time.
 constexpr size_t kReadAheadBytes = size_t{100} << 10;
 
+/// Where this thread's records go, in place of their socket.
+thread_local Bytes* sealed_records = nullptr;
+
 /// OpenSSL's socket, except that writing to a closed connection raises no SIGPIPE.
 const BIO_METHOD* quiet_socket_method() {
   static const BIO_METHOD* const method = [] {
@@ -28,6 +31,7 @@ const BIO_METHOD* quiet_socket_method() {
     BIO_meth_set_ctrl(quiet, BIO_meth_get_ctrl(BIO_s_socket()));
     BIO_meth_set_read(quiet, BIO_meth_get_read(BIO_s_socket()));
     BIO_meth_set_write(quiet, [](BIO* bio, const char* data, int size) {
+      if (sealed_records != nullptr) return sealed_records->append(data, size), size;
       const int flags = MSG_NOSIGNAL | (BIO_test_flags(bio, kMoreFollows) != 0 ? MSG_MORE : 0);
       const auto sent = static_cast<int>(::send(static_cast<int>(BIO_get_fd(bio, nullptr)), data, size, flags));
       BIO_clear_retry_flags(bio);
@@ -154,6 +158,22 @@ Transfer Stream::write_some(ByteView bytes) {
   const Transfer transfer = outcome_of_tls(result, written);
   if (result != 1 && transfer.wait == Wait::none) fail(ErrorKind::unavailable, "it closed the connection");
   return transfer;
+}
+
+void Stream::seal(ByteView bytes, Bytes& records) {
+  // With room for all, nothing is thrown through OpenSSL.
+  const size_t count = bytes.size() / SSL3_RT_MAX_PLAIN_LENGTH + 2;
+  records.reserve(records.size() + bytes.size() + count * (SSL3_RT_HEADER_LENGTH + SSL3_RT_MAX_ENCRYPTED_OVERHEAD));
+  const OpenSslGuard guard;
+  ERR_clear_error();
+  for (size_t written = 0; !bytes.empty(); bytes.remove_prefix(written)) {
+    sealed_records = &records;
+    const int result = SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &written);
+    sealed_records = nullptr;
+    if (result == 1) continue;
+    outcome_of_tls(result, 0);
+    fail(ErrorKind::unavailable, "it closed the connection");
+  }
 }
 
 Transfer Stream::outcome_of_tls(int result, size_t bytes) {

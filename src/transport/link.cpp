@@ -70,6 +70,20 @@ void Link::send_quietly(AttemptKey key, FrameKind kind, ByteView body) {
   write({bytes_of(header), body}, key);
 }
 
+void Link::send_together(AttemptKey key, std::span<const std::pair<uint16_t, ByteView>> packets) {
+  send_gathered();
+  activity_.sent = true;
+  thread_local Bytes frames;
+  frames.clear();
+  try {
+    for (const auto& [peer, packet] : packets)
+      frames.append(bytes_of(FrameHeader::of(key, FrameKind::packet, packet.size()))).append(packet);
+  } catch (const std::exception& error) {
+    return give_up_writing(error);
+  }
+  write({.body = frames}, key);
+}
+
 void Link::send_long(AttemptKey key, std::vector<Bytes> pieces) {
   send_gathered();
   if (!writable_) return;

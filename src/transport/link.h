@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 
 #include "base/time.h"
@@ -56,6 +57,8 @@ class Link {
   void send(AttemptKey key, FrameKind kind, ByteView body);
   /// Leaves it to the caller to ring the bell of `rings`.
   void send_quietly(AttemptKey key, FrameKind kind, ByteView body);
+  /// For a socket: several packets in one write. Their peers don't count.
+  void send_together(AttemptKey key, std::span<const std::pair<uint16_t, ByteView>> packets);
   void send_long(AttemptKey key, std::vector<Bytes> pieces);
   void withdraw(AttemptKey key) { backlog_.withdraw(key); }
   void ping();

@@ -32,6 +32,16 @@ Neighbour& peer_of(const CommunicatorState& communicator, Rank rank) {
   return *communicator.peers[rank];
 }
 
+/// How many of the first packets are for one peer, and worth copying to save their system calls.
+size_t count_together(Packets packets) {
+  constexpr size_t kMostBytes = 320 << 10;
+  size_t count = 0;
+  for (size_t bytes = 0; count < packets.size() && packets[count].first == packets[0].first; ++count) {
+    if ((bytes += packets[count].second.size()) > kMostBytes) break;
+  }
+  return count;
+}
+
 void report(CommunicatorState& communicator, const PeerFailure& failure) {
   const FailureHandler handler = std::exchange(communicator.on_failure, nullptr);
   if (!handler) return;
@@ -150,13 +160,18 @@ void Switchboard::send_short(CommunicatorState& communicator, Packets packets) {
     if (const SharedStream* rings = peer_of(communicator, peer).link.rings())
       rings->prepare_write(sizeof(FrameHeader) + packet.size());
   }
-  for (const auto& [peer, packet] : packets) {
+  for (size_t next = 0; next < packets.size();) {
+    const auto [peer, packet] = packets[next++];
     if (peer == kEveryone) {
       communicator.bulletin.value().post(packet);
       continue;
     }
     Neighbour& other = *communicator.peers[peer];
-    if (batching_ && other.link.can_gather(packet)) {
+    if (const size_t count = other.link.rings() == nullptr ? count_together(packets.subspan(next - 1)) : 1; count > 1) {
+      other.link.send_together(communicator.key_to(peer), packets.subspan(next - 1, count));
+      watch_last_packet(other);
+      next += count - 1;
+    } else if (batching_ && other.link.can_gather(packet)) {
       if (!other.link.has_gathered()) batched_.push_back(communicator.peers[peer]);
       other.link.gather(communicator.key_to(peer), packet);
     } else {

@@ -80,6 +80,17 @@ TEST_P(Meshes, CarryPacketsOfAllSizes) {
   }
 }
 
+TEST_P(Meshes, KeepApartThePacketsThatShareAWrite) {
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
+  std::vector<Bytes> sent;
+  for (const size_t size : {65'600, 0, 65'601, 7, 200'000, 65'602, 3'000'000, 1, 2}) sent.push_back(pattern(size));
+  std::vector<Packets::value_type> packets;
+  packets.reserve(sent.size());
+  for (const Bytes& packet : sent) packets.emplace_back(1, packet);
+  a.communicator->send(packets);
+  for (const Bytes& packet : sent) EXPECT_TRUE(b.packets.take().second == packet) << packet.size();
+}
+
 TEST_P(Meshes, TellApartTwoRanksOfOneProcess) {
   using Packet = std::pair<Rank, Bytes>;
   Peer guest_peer = a_.as_peer(2);

@@ -155,7 +155,7 @@ void FrameRunner::send(Step& step, SlotId id) {
 [[gnu::noinline]] void FrameRunner::send_bundle(Step& step, const plan::Bundle& bundle, ByteView bytes) {
   const plan::WorkerPlan& worker = context_.plan.plan;
   const plan::Circle& receivers = worker.circles[bundle.circle];
-  wire::Value header{wire::Kind::fragment, frame_.id, step.tag.instance, step.tag.iteration, bundle.exchange};
+  const wire::Value header{wire::Kind::fragment, frame_.id, step.tag.instance, step.tag.iteration, bundle.exchange};
   const Partners* partners = nullptr;
   if (bundle.partnering && bundle.partnering->is_survey) {
     Partners& found = step.partners[bundle.partnering->list] = partners_anyway(bundle, receivers.size());
@@ -169,13 +169,13 @@ void FrameRunner::send(Step& step, SlotId id) {
     if (partners != nullptr && !(*partners)[number]) continue;
     const plan::Rank to = receivers[number];
     const ByteView part = bundle_part(bytes, number);
-    for (wire::Fragment fragment{bundle.part, 0, part.size()};
-         to != kUnplaced && fragment.offset() < std::max<size_t>(part.size(), 1); ++fragment.number) {
-      const ByteView data = part.substr(fragment.offset(), plan::kFragmentBytes);
-      header.bytes = sizeof fragment + data.size();
-      to == worker.rank ? receive_fragment(to, header, fragment, data)
-                        : context_.outbox.send_fragment(to, header, fragment, data);
+    if (to != worker.rank) {
+      if (to != kUnplaced) context_.outbox.add_part(to, header, bundle.part, part);
+      continue;
     }
+    for (wire::Fragment fragment{bundle.part, 0, part.size()}; fragment.offset() < std::max<size_t>(part.size(), 1);
+         ++fragment.number)
+      receive_fragment(to, header, fragment, part.substr(fragment.offset(), plan::kFragmentBytes));
   }
 }
 

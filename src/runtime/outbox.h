@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "base/pages.h"
@@ -15,23 +16,36 @@ class Outbox {
       : host_(host), packets_(plan.peers.empty() ? 0 : place_of(plan.peers.back()) + 1) {}
 
   void add_value(plan::Rank peer, const wire::Value& header, const char* data) {
-    if (packets_[place_of(peer)].bytes.size() >= plan::kPacketBytes) send({&peer, 1});
-    Packet& packet = open(peer);
+    Packet& packet = open_for_value(peer);
     if (header.bytes >= plan::kPacketBytes) make_room(packet.bytes, header.bytes + 2 * plan::kPacketBytes);
     wire::append(packet.bytes, header, data);
-    packet.has_value = true;
     has_long_value_ |= header.bytes >= kLongBytes;
   }
 
-  /// It leaves at once, so that one buffer serves all the peers.
-  void send_fragment(plan::Rank peer, const wire::Value& header, const wire::Fragment& fragment, ByteView data) {
-    fragment_.clear();
-    wire::append(fragment_, header);
-    wire::append(fragment_, fragment);
-    fragment_.append(data).resize(wire::padded(fragment_.size()));
-    ++data_messages_;
-    views_.assign(1, {peer, fragment_});
-    host_.send(views_);
+  /// Of a bundle. A short part shares a packet, as a value does. A long one leaves at once, a few fragments at a time,
+  /// so that one buffer serves all the peers.
+  void add_part(plan::Rank peer, wire::Value header, uint32_t sender, ByteView part) {
+    wire::Fragment fragment{sender, 0, part.size()};
+    const auto append_next = [&](Bytes& packet) {
+      const ByteView data = part.substr(fragment.offset(), plan::kFragmentBytes);
+      header.bytes = sizeof fragment + data.size();
+      wire::append(packet, header);
+      wire::append(packet, fragment);
+      packet.append(data).resize(wire::padded(packet.size()));
+      ++fragment.number;
+    };
+    if (part.size() <= kShortPartBytes) return append_next(open_for_value(peer).bytes);
+    while (fragment.offset() < part.size()) {
+      views_.clear();
+      for (Bytes& packet : fragments_) {
+        if (fragment.offset() >= part.size()) break;
+        packet.clear();
+        append_next(packet);
+        views_.emplace_back(peer, packet);
+      }
+      data_messages_ += views_.size();
+      host_.send(views_);
+    }
   }
 
   void add_control(plan::Rank peer, const auto& record) { wire::append(open(peer).bytes, record); }
@@ -51,6 +65,8 @@ class Outbox {
 
  private:
   static constexpr uint64_t kLongBytes = 16 << 10;
+  /// Counts and calls are this short.
+  static constexpr uint64_t kShortPartBytes = 256;
 
   struct Packet {
     ~Packet() { give_back_pages({bytes.data(), bytes.capacity()}); }
@@ -76,6 +92,13 @@ class Outbox {
     return packet;
   }
 
+  Packet& open_for_value(plan::Rank peer) {
+    if (packets_[place_of(peer)].bytes.size() >= plan::kPacketBytes) send({&peer, 1});
+    Packet& packet = open(peer);
+    packet.has_value = true;
+    return packet;
+  }
+
   void send(std::span<const plan::Rank> peers) {
     views_.clear();
     for (const plan::Rank peer : peers) {
@@ -91,7 +114,7 @@ class Outbox {
 
   Host& host_;
   std::vector<Packet> packets_;
-  Bytes fragment_;
+  std::array<Bytes, plan::kPacketBytes / plan::kFragmentBytes> fragments_;
   std::vector<plan::Rank> leaving_;
   std::vector<Packets::value_type> views_;
   bool has_long_value_ = false;

@@ -74,6 +74,22 @@ def test_workers_with_nothing_for_each_other_send_no_packets(tmp_path):
     assert counts["data"] == 32
 
 
+def test_the_corners_of_a_cell_share_the_packets_that_go_from_all_to_all(tmp_path):
+    def fn(trips):
+        def step(i, x):
+            cell = (ls.arange(n) + 100 * x).astype(np.int64)
+            places = [(cell + corner) % n for corner in range(8)]
+            for at in places:
+                x = x.at[at].add(0.125)
+            return ls.sin(sum(x[at] for at in places)) ** 2
+
+        return ls.fori_loop(0, trips, step, ls.random.uniform(ls.random.key(trips), (n,))).sum()
+
+    n = 1 << 16
+    counts = an_iteration(ls.trace(fn, trips=1), tmp_path, "--machines 32 --workers 32 --spare-bytes 3000")
+    assert counts["data"] < 6 * 32 * 31  # Sixteen exchanges.
+
+
 @pytest.mark.parametrize("both_ends", [False, True])
 def test_an_edge_between_machines_carries_one_number_an_iteration(both_ends, tmp_path):
     def fn(trips):

@@ -282,11 +282,26 @@ class Exchange : protected IndexedCell {
   int64_t most_entries_ = 0;
 
  private:
+  /// Large exchanges take turns, so that they share their buffers. But one is sorted while another crosses a network.
+  /// Gives what this one waits for, if it starts with the first of a group of so many.
+  std::optional<NodeId> turn_of(Rank rank, size_t group) const {
+    const size_t at_once = lists_.target().machine_count() > 1 && !lists_.target().minimizes_memory() ? 2 : 1;
+    const Values& endings = shared_.endings[{emitter_.region(), rank}];
+    const size_t before = endings.size() - endings.size() % group;
+    return is_large_ && before >= at_once ? std::optional(endings[before - at_once]) : std::nullopt;
+  }
+
+  /// Counts go from all to all. Among many machines, those of several exchanges share their packets, as for the corners
+  /// of a particle's cell. Only their routes are then held at once, and their entries still take turns.
+  size_t surveys_together() const {
+    constexpr size_t kManyMachines = 16, kMostTogether = 8;
+    const Target& target = lists_.target();
+    return target.machine_count() >= kManyMachines && !target.minimizes_memory() ? kMostTogether : 1;
+  }
+
   Routes make_routes(const Routes* earlier) {
     Routes made{.survey = static_cast<uint32_t>(shared_.routes.size()), .earlier = earlier};
     const NodeId cuts = lists_.constant(cuts_);
-    // Large exchanges take turns, so that they share their buffers. But one is sorted while another crosses a network.
-    const size_t at_once = lists_.target().machine_count() > 1 && !lists_.target().minimizes_memory() ? 2 : 1;
     for (size_t index = 0; const Party& asker : askers_) {
       const int64_t own = as_owners_[index], entries = entries_of(asker);
       const int64_t others = std::max<int64_t>(
@@ -296,8 +311,7 @@ class Exchange : protected IndexedCell {
                     earlier != nullptr ? earlier->forms[0].earlier + 1 : 0, most_rows_});
       Operands operands{asker.indices, cuts};
       if (earlier != nullptr) operands.push_back(earlier->routes[index]);
-      const Values& endings = shared_.endings[{emitter_.region(), asker.rank}];
-      if (is_large_ && endings.size() >= at_once) operands.push_back(endings[endings.size() - at_once]);
+      if (const std::optional<NodeId> turn = turn_of(asker.rank, surveys_together())) operands.push_back(*turn);
       made.routes.push_back(
           emitter_.add(looks_up_ ? Op::route_rows : Op::route_terms, operands, form.attrs(form.length()), asker.rank));
       ++index;
@@ -315,7 +329,10 @@ class Exchange : protected IndexedCell {
         [&](size_t owner) { return call_attrs(owner); });
     made.rounds =
         emitter_.add(Op::all_reduce, {rounds.begin(), rounds.end()}, all_reduce_attrs(Op::max), owners_[0].rank);
-    made.last = open_round(made, [&](Rank) { return emitter_.integer(0); });
+    made.last = open_round(made, [&](Rank rank) {
+      const std::optional<NodeId> turn = surveys_together() > 1 ? turn_of(rank, 1) : std::nullopt;
+      return turn ? emitter_.add(Op::sub, {*turn, *turn}, {}, rank) : emitter_.integer(0);
+    });
     return made;
   }
 

@@ -1,6 +1,7 @@
 """Plans for hundreds of workers grow no faster than the workers do."""
 
 import json
+import re
 import subprocess
 
 import numpy as np
@@ -36,6 +37,14 @@ def test_a_message_that_depends_on_both_ends_crosses_once(tmp_path):
     command = [find_program(), *"explain graph --machines 16 --cores 1 --workers 16 --after expand".split()]
     text = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True, check=True).stdout
     assert "route_terms" in text and "route_rows" not in text
+
+
+def test_state_stays_where_it_is_made_though_others_read_it_in_slabs(tmp_path):
+    trace("drifting_charges", 1 << 27).save(tmp_path / "graph")
+    options = "--machines 64 --cores 4 --workers 256 --team 4 --round-trip 2000 --bandwidth 220 --after expand"
+    text = subprocess.run([find_program(), "explain", "graph", *options.split()], cwd=tmp_path, stdout=subprocess.PIPE,
+                          text=True, check=True).stdout
+    assert set(re.findall(r"= param .* : float64\[(\d+,\d+,512)\]", text)) == {"64,64,512"}
 
 
 def test_indices_past_32_bits_are_exchanged(tmp_path):

@@ -68,4 +68,30 @@ Sites with_hubs(Sites sites) {
   return sites;
 }
 
+void keep_state_off_hubs(const Graph& graph, const Sites& sites, const Prices& prices, std::vector<Split>& splits) {
+  for (const Edge& next : sites.edges) {
+    const Site &hub = sites.sites[next.from], &state = sites.sites[next.to];
+    if (!hub.is_hub || state.is_hub || graph[state.node].op != Op::param || splits[next.to].axes.empty()) continue;
+    const SiteId maker = sites.edges[hub.edges.back()].from;
+    const auto fits = [&](const Split::Axis& axis) {
+      return axis.factor < state.factors.size() && state.factors[axis.factor].divisible &&
+             state.dimensions[axis.factor] == sites.sites[maker].dimensions[axis.factor];
+    };
+    if (splits[maker].axes.empty() || !std::ranges::all_of(splits[maker].axes, fits)) continue;
+    const auto price_with = [&](const Split& split) {
+      double price = prices.of_site(next.to, split);
+      for (const uint32_t index : state.edges) {
+        const Edge& edge = sites.edges[index];
+        if (edge.from == next.to) {
+          price += prices.of_edge(edge, split, splits[edge.to]);
+        } else if (edge.from != next.from || split != splits[maker]) {
+          price += prices.of_edge(edge, splits[edge.from], split);
+        }
+      }
+      return price;
+    };
+    if (price_with(splits[maker]) < price_with(splits[next.to])) splits[next.to] = splits[maker];
+  }
+}
+
 }  // namespace loomsplit::partition

@@ -121,6 +121,7 @@ Choice choose_splits(const Graph& graph, const Sites& operations, const Target& 
   if (const std::vector<Split> whole(splits.size()); !layers.empty() && prices.of_all(whole) < prices.of_all(splits))
     splits = whole;
   const double price = prices.of_all(splits);
+  keep_state_off_hubs(graph, sites, prices, splits);
   splits.resize(operations.sites.size());
   return {std::move(splits), price};
 }

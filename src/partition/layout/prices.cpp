@@ -50,6 +50,14 @@ Halo shifted(const Tie& tie, int64_t operand_extent, int64_t factor_extent, uint
   return {std::min({shift, std::ceil(std::max(extent, std::abs(span)) / parts), extent, std::abs(span)})};
 }
 
+/// Whether it joins the end of an array to its start.
+bool is_roll(const Graph& graph, const Node& node) {
+  if (node.op != Op::concatenate || node.operands.size() != 2) return false;
+  const Node &end = graph[node.operands[0]], &start = graph[node.operands[1]];
+  return end.op == Op::slice && start.op == Op::slice && end.operands[0] == start.operands[0] &&
+         graph[end.operands[0]].type == node.type;
+}
+
 }  // namespace
 
 const Split::Axis* Split::find(size_t factor) const {
@@ -77,6 +85,10 @@ Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, dou
   if (machines_ > 1) neighbours_ = target.workers_on(0);
   slices_.resize(sites.sites.size());
   for (const Edge& edge : sites.edges) slices_[edge.from] += graph[sites.sites[edge.to].node].op == Op::slice ? 1 : 0;
+  is_ring_.resize(sites.dimensions.size());
+  for (const Site& site : sites.sites) {
+    if (!site.is_hub && is_roll(graph, graph[site.node])) is_ring_[site.dimensions[axis_of(graph[site.node])]] = true;
+  }
   compiling_ = target.use_every_worker ? 0 : overhead * kCompilingAPiece;
   if (target.minimizes_memory()) roomy_bytes_ = static_cast<double>(target.memory_bytes) / kArraysAtOnce;
 }
@@ -194,7 +206,7 @@ double Prices::halos(const Site& site, const Split& split) const {
                            unevenness(site, split, *divided) * (split.axes.size() == 1 ? site.share_sent : 1);
       // Neighbours along an inner axis of the grid may share a machine. Along another, those beside them share a port.
       const bool is_near = machines_ > 1 && machines_along(divided) == 1;
-      const bool has_two_sides = machines_along(divided) > 2;
+      const bool has_two_sides = machines_along(divided) > 2 || is_ring_[site.dimensions[divided->factor]];
       const double beside = std::min<double>(std::min(divided->stride, neighbours_), pieces_of(split) / divided->parts);
       const double crossing = beside * divided->laps * (has_two_sides || machines_ == 1 ? 1 : 0.5);
       const double wait = site.pattern != nullptr ? halo.hops * hop_ : hop_ / kHalosAHop;

@@ -64,6 +64,7 @@ class Prices {
   double near_hop_, near_byte_, memory_byte_;
   uint32_t few_workers_, team_, neighbours_ = 1;
   std::vector<uint32_t> slices_;  ///< How many read each site.
+  std::vector<bool> is_ring_;     ///< By dimension: its ends are neighbours.
   double cache_bytes_;            ///< Of a team's cores.
   double roomy_bytes_ = HUGE_VAL;
   mutable std::mutex counting_;

@@ -294,9 +294,10 @@ class Exchange : protected IndexedCell {
   /// Counts go from all to all. Among many machines, those of several exchanges share their packets, as for the corners
   /// of a particle's cell. Only their routes are then held at once, and their entries still take turns.
   size_t surveys_together() const {
-    constexpr size_t kManyMachines = 16, kMostTogether = 8;
+    constexpr size_t kMostTogether = 8;
     const Target& target = lists_.target();
-    return target.machine_count() >= kManyMachines && !target.minimizes_memory() ? kMostTogether : 1;
+    const bool are_many = target.machine_count() > 1 && 4 * target.machine_count() >= target.few_workers;
+    return are_many && !target.minimizes_memory() ? kMostTogether : 1;
   }
 
   Routes make_routes(const Routes* earlier) {

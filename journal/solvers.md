@@ -85,3 +85,9 @@ Nanoseconds for each entry of ILU's two sweeps, on one core of a busy machine wi
 | **That, and entries in pairs** | 0.86 to 0.97 | 0.46 to 0.52 | 0.34 to 0.45 | 1.05 to 1.16 |
 
 I first dropped the sorting on a profile taken under heavy load, and kept only the register. That made meshes slower than before.
+
+## Building matrices
+
+`ls.sparse` lets SciPy lay out the entries' numbers wherever a pattern is constant, and then gathers the traced values. So SciPy's rules for offsets and shapes aren't written twice, at the price of needing SciPy and of indices in the graph.
+Rows and columns of an argument could have been products with a matrix of ones, but those sort, merge entries, and need an example. They are runs of entries instead, in SciPy's own order, and `bmat` is one stable sort by rows.
+With 250,000 rows on 3 workers of a busy machine, CG with Jacobi took 0.87 ms an iteration on a plain argument, 0.71 on `coo_matrix`, 1.2 on `A[free][:, free]` and 1.6 on traced triplets, set-up included, in one run each.

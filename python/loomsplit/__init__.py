@@ -37,8 +37,8 @@ __all__ = [  # noqa: F405
     "norm", "not_equal", "one_hot", "ones", "ones_like", "outer", "pad", "pi", "power", "prod", "random", "ravel",
     "read_array", "read_columns", "read_inputs", "real", "relu", "repeat", "reshape", "right_shift", "roll", "round",
     "run_local", "save", "scan", "searchsorted", "segment_max", "segment_sum", "shard", "sigmoid", "sign", "sin",
-    "sinh", "softmax", "solve", "solve_triangular", "solvers", "sort", "split", "spmv", "sqrt", "square", "squeeze",
-    "stack", "std", "subtract", "sum", "swapaxes", "take", "take_along_axis", "tan", "tanh", "tensordot", "tile",
-    "top_k", "trace", "transpose", "tril", "triu", "trunc", "uint16", "uint32", "uint64", "uint8", "unravel_index",
-    "var", "vdot", "vmap", "vstack", "where", "while_loop", "zeros", "zeros_like",
+    "sinh", "softmax", "solve", "solve_triangular", "solvers", "sort", "sparse", "split", "spmv", "sqrt", "square",
+    "squeeze", "stack", "std", "subtract", "sum", "swapaxes", "take", "take_along_axis", "tan", "tanh", "tensordot",
+    "tile", "top_k", "trace", "transpose", "tril", "triu", "trunc", "uint16", "uint32", "uint64", "uint8",
+    "unravel_index", "var", "vdot", "vmap", "vstack", "where", "while_loop", "zeros", "zeros_like",
 ]

@@ -25,7 +25,21 @@ def _later_modes(A):
     return solvers.lobpcg(A, B[:, None] ** np.arange(3), largest=False)[1][:, 1:]
 
 
+def _assembled(A, b):
+    """Newton's steps, each on a matrix that is built of pieces, without its fixed unknowns."""
+    free, at = np.arange(SIDE, SIDE**2), ls.arange(SIDE**2)
+
+    def step(_, u):
+        springs = ls.sparse.coo_matrix((ls.concatenate([u * u, b * b]), (ls.tile(at, 2), ls.tile(at, 2))), A.shape)
+        J = (A + ls.sparse.diags(3 * u * u) + springs).tocsr()[free][:, free]
+        K = ls.sparse.bmat([[J, None], [-ls.sparse.eye(SIDE, len(free)), ls.sparse.eye(SIDE)]], "csr")
+        return u + solvers.gmres(K, b - u, M=solvers.ilu(K, 4))[0] / 4
+
+    return ls.fori_loop(0, 2, step, b)
+
+
 PROGRAMS = {
+    "assembled": lambda A, b, levels: _assembled(A, b),
     "cg": lambda A, b, levels: [
         solvers.cg(A, b, M=solvers.ilu(A, 6), variant=variant) for variant in ("classic", "single", "pipelined")
     ],

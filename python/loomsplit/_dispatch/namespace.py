@@ -5,7 +5,7 @@ from numpy import (
     uint32, uint64,
 )
 
-from .. import fft, linalg, nn, random, solvers
+from .. import fft, linalg, nn, random, solvers, sparse
 from .._base.dtypes import ArrayType, bfloat16
 from .._base.tracing import device
 from .._composed.einsum import einsum

@@ -7,12 +7,17 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 
 from .._base.tracing import current_scope, current_trace
-from .._symbolic.array import Array, Operand, asarray
+from .._symbolic.array import Array, Operand, asarray, hoisted
 from .._symbolic.in_place import expect_unchanged
 from .origin import Origin, format_of_dia
 
 # Expects what SciPy's count of the entries goes by, and if it is given `True`, what their order does.
 Tie: TypeAlias = Callable[[bool], None]
+
+
+def derived(function: Callable[..., Array], *operands: Operand) -> Array:
+    """It is computed when its operands change, and not in the loops that only use it."""
+    return hoisted(lambda: function(*operands), *(x for x in operands if isinstance(x, Array)))
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,7 @@ import copy
 import functools
 import math
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, overload
 
 import numpy as np
@@ -25,21 +25,22 @@ from .._operations.elementwise import (
     subtract, where,
 )
 from .._operations.indexing import segment_sum, spmv, spmv_transposed
-from .._operations.reductions import accumulable
+from .._operations.reductions import accumulable, sort
 from .._operations.shapes import arange, broadcast_to, ones, pad, zeros
 from .._stand_ins.matrix_class import TwoAxes, expect_no_column
 from .._stand_ins.stand_in import StandIn
 from .._symbolic.array import (
-    Array, ArrayLike, Operand, apply, asarray, hoisted, is_weak, operand, shape_of, snapshot, use,
+    Array, ArrayLike, Operand, apply, asarray, is_weak, operand, shape_of, snapshot, use,
 )
 from .._symbolic.in_place import as_view, record_write
 from ..errors import Invalid, InvalidType
-from .entries import Entries, Gaps, Listing, RowTie, Tie
-from .origin import Origin, format_of_dia, multiplies_zeros, sorts_coo_by_columns
+from .entries import Entries, Gaps, Listing, RowTie, Tie, derived
+from .origin import FORMATS, Origin, format_of_dia, multiplies_zeros, sorts_coo_by_columns
 from .pattern import Pattern, rises, union
 from .products import terms_of_product
 from .protocols import Protocols, refuse
-from .zeros import Zeros
+from .selection import indices_of, selected
+from .zeros import Difference, Doubt, Zeros
 
 _MEETS_A_GAP = (
     "an infinity or NaN meets a cell that has cancelled or been merged, which SciPy would drop; "
@@ -59,6 +60,10 @@ _BY_ROWS = "SciPy would list this transpose by rows, as its format has no column
 _TRUNCATES = "SciPy would truncate the result for a LIL or DOK matrix of integers; call astype(float) or tocsr() first"
 _EMPTIED = "the graph takes the entries of a LIL matrix times 0, but SciPy drops them; pass its tocsr()"
 _NO_VECTOR = "SciPy keeps a BSR or DIA matrix's entries in blocks or diagonals; call its tocsr() before all else"
+_MAY_REPEAT = "the COO matrix may repeat an entry, so they can't be counted or used one by one; call tocsr()"
+_OF_BLOCKS = "the order in which SciPy lists the entries of bmat isn't known; give format='csr'"
+_COLUMN_REPEATS = "the graph takes the entries of a matrix with a column twice, which SciPy lists in no fixed order"
+_OF_ANOTHER_FORMAT = "the graph takes the entries of some rows or columns of a matrix that isn't CSR; index its tocsr()"
 
 
 class SparseMatrix(Protocols):
@@ -137,7 +142,7 @@ class SparseMatrix(Protocols):
         indices = asarray(self._pattern.indices)
         if self._compressed_format() == "csr":
             return self._listed(indices).copy()
-        return _derived(Array.astype, self._listed(self._pattern.rows()), indices.dtype)
+        return derived(Array.astype, self._listed(self._pattern.rows()), indices.dtype)
 
     @property
     def row(self) -> Array:
@@ -175,13 +180,42 @@ class SparseMatrix(Protocols):
         if shape_of(data) != (count := self._count(),):
             raise Invalid(f"{self!r} needs values of shape ({count},), but got {shape_of(data)}")
         if places is not None:
-            data = _derived(lambda x, at: zeros(self.stored_count, x.dtype).at[at].set(x), asarray(data), places)
+            data = derived(lambda x, at: zeros(self.stored_count, x.dtype).at[at].set(x), asarray(data), places)
         elif spares := self.stored_count - count:
-            data = _derived(lambda x: pad(x, (0, spares)), asarray(data))
+            data = derived(lambda x: pad(x, (0, spares)), asarray(data))
         return self.with_stored(data)._with_new_zeros()
 
     def with_stored(self, values: Operand) -> SparseMatrix:
         return self._with(_entries=Entries(values), dtype=values.dtype, _gaps=None)
+
+    def with_traced(self, values: Array) -> SparseMatrix:
+        """For a matrix that SciPy has laid out with placeholders, none of which is zero."""
+        return self.with_stored(values)._with_new_zeros()
+
+    def without_its_zeros(self) -> SparseMatrix:
+        return self._with_gaps_at_zeros(is_exact=True)
+
+    def of_repeats(self) -> SparseMatrix:
+        """As the COO matrix whose repeats have been added up to these entries."""
+
+        def is_uncounted(_: bool) -> None:
+            raise Invalid(_MAY_REPEAT)
+
+        zeros = Zeros(doubts=(Doubt(Difference.MORE_REPEATS),), is_coo=True)
+        return self._with(_listing=Listing("coo", kind="coo").tied(is_uncounted), _zeros=zeros)
+
+    def of_blocks(self, blocks: Sequence[SparseMatrix], by_rows: Sequence[SparseMatrix]) -> SparseMatrix:
+        """As the COO matrix that SciPy makes of them. It has all their doubts."""
+        listing = Listing("coo", kind="coo", refusal=_OF_BLOCKS)
+        for block, rows in zip(blocks, by_rows):
+            listing = listing.given(functools.partial(rows._expect_scipys_cells, False), rows._expect_canonical)
+            listing = listing.tied(block._expect_unrepeated)
+        doubts = dict.fromkeys(doubt for part in (*blocks, *by_rows) for doubt in part._zeros.doubts)
+        matrix = self._with(
+            _listing=listing, _zeros=Zeros(doubts=tuple(doubts), is_coo=True),
+            _is_array_class=any(x._is_array_class for x in blocks), _is_hinted=any(x._is_hinted for x in blocks),
+        )
+        return matrix._with_gaps_at_zeros(is_exact=False) if any(x._gaps for x in blocks) else matrix
 
     def passed_on(self, values: Array) -> SparseMatrix:
         """As a loop or a branch gives it. Those carry only the entries, so any zero may be a gap."""
@@ -235,18 +269,18 @@ class SparseMatrix(Protocols):
             listing = listing.given(self._expect_canonical)
         listing = listing.tied(*map(RowTie, own.ties_without("dia", *["unsorted"] * (own.format != "csc"))))
         pattern, order = self._pattern.transposed()
-        values = _derived(Array.take, self.stored, order)
+        values = derived(Array.take, self.stored, order)
         entries = Entries(as_view(values, self.stored) if own.format == "csc" else values)
         if own.format != "csc" and own.origin is not None:
             self._entries.shared_if(own.origin, "csc", entries)
-        gaps = self._gaps and self._gaps.changed(lambda mask: _derived(Array.take, mask, order))
+        gaps = self._gaps and self._gaps.changed(lambda mask: derived(Array.take, mask, order))
         return self._with(_pattern=pattern, _entries=entries, _listing=listing, _by_columns=False, _gaps=gaps)
 
     def toarray(self) -> Array:
         def scatter(data: Array, rows: Array, columns: Array) -> Array:
             return zeros(self.shape, self.dtype).at[rows, columns].add(data)
 
-        return _derived(scatter, self._values(), self._rows(), self.T._rows())
+        return derived(scatter, self._values(), self._rows(), self.T._rows())
 
     def diagonal(self, k: int = 0) -> Array:
         k = integer(k, "the number of a diagonal")
@@ -263,7 +297,7 @@ class SparseMatrix(Protocols):
             sums = apply("sparse_diagonal", operands, [k, self.shape[1]]).astype(self.dtype)
             return sums[max(-k, 0):max(self.shape[1] - k, 0)]
 
-        return _derived(add_up, *self._pattern.sound_arrays(), self.stored).copy()
+        return derived(add_up, *self._pattern.sound_arrays(), self.stored).copy()
 
     def sum(self, axis: int | None = None) -> Array:
         """Along an axis it gives a vector, as SciPy's sparse arrays do."""
@@ -273,7 +307,7 @@ class SparseMatrix(Protocols):
         if lines is not self:
             self._zeros.expect_finite_ends(self._pattern, self.stored)
         count = lines.shape[0]
-        sums = _derived(lambda x, rows: segment_sum(accumulable(x, None), rows, count), self._values(), lines._rows())
+        sums = derived(lambda x, rows: segment_sum(accumulable(x, None), rows, count), self._values(), lines._rows())
         return self._as_matrix(sums, is_column=lines is self)
 
     def multiply(self, other: ArrayLike) -> SparseMatrix:
@@ -315,12 +349,18 @@ class SparseMatrix(Protocols):
             p = p * (p > 0)
         if isinstance(p, Array) or p <= 0:
             # SciPy drops the entries that cancel in a sum, so whether it would give an infinity can't be known.
-            zeros_held = _derived(Array.any, self._mapped_by_cell(equal, 0)._values())
+            zeros_held = derived(Array.any, self._mapped_by_cell(equal, 0)._values())
             check(~zeros_held | (p > 0), "a sparse matrix that stores a zero needs a positive power")
             self._compressed()._expect_scipys_zeros(where(p > 0, 0.0, math.inf))
         result = self._sorted_by(self._mapped_by_cell(power, p))._compressed()
         is_partial = isinstance(p, Array) or p != np.abs(np.round(p))
         return result._with(_zeros=result._zeros.either(Zeros(has_other_ends=bool(is_partial and self._zeros.formats))))
+
+    def __getitem__(self, key: Any) -> SparseMatrix:
+        if self._by_columns:
+            rows, columns = indices_of(key, self.shape)
+            return self.T._selected(columns, rows).T
+        return self._selected(*indices_of(key, self.shape))
 
     def __mul__(self, scalar: ArrayLike) -> SparseMatrix:
         return self._times_scalar(_scalar(scalar), by_multiply=self._is_array_class)
@@ -408,7 +448,7 @@ class SparseMatrix(Protocols):
         indptr, indices = rows.pattern.sound_arrays()
         data, count = rows.stored, rows.pattern.count()
         if count < len(data):
-            indices, data = (_derived(lambda x: asarray(x[:count]).copy(), x) for x in (indices, data))
+            indices, data = (derived(lambda x: asarray(x[:count]).copy(), x) for x in (indices, data))
         return indptr, indices, data, self._places() if with_order else None
 
     def _to_scipy(self) -> Any:
@@ -425,6 +465,33 @@ class SparseMatrix(Protocols):
         vars(changed).update(members, _own_listing=self._listing if _listing is None else _listing)
         return changed
 
+    def _selected(self, rows: Operand | None, columns: Operand | None) -> SparseMatrix:
+        whole, own = self.tocsr(), self._listing
+        pattern, values, gaps = whole.pattern, whole.stored, whole._gaps
+        for axis, index in enumerate((rows, columns)):
+            if index is not None:
+                pattern, places = selected(pattern, index, axis)
+                values = derived(Array.take, values, places)
+                gaps = gaps and gaps.changed(functools.partial(_taken, pattern, places))
+
+        taken = None if columns is None else snapshot(columns)
+
+        def expect_known_order() -> None:
+            if own.format != "csr" or own.kind:
+                raise Invalid(_OF_ANOTHER_FORMAT)
+            own.exclude(*FORMATS[1:])
+            self._with(_gaps=None)._expect_scipys_cells()
+            if taken is not None and (width := self.shape[1]):
+                check(derived(lambda at: rises(sort(at % width)), asarray(taken).astype(INT64)), _COLUMN_REPEATS)
+
+        zeros = Zeros(doubts=tuple(dict.fromkeys(self._zeros.doubts + whole._zeros.doubts)))
+        matrix = whole.with_stored(values.copy())
+        return matrix._with(_pattern=pattern, _listing=Listing().given(expect_known_order), _gaps=gaps, _zeros=zeros)
+
+    def _expect_unrepeated(self, _: bool) -> None:
+        self._listing.exclude("repeats")
+        self._expect_scipys_cells(in_order=False)
+
     def _copied_unless(self, format: str) -> SparseMatrix:
         """SciPy makes no copy of a run's matrix that has this format."""
         copied = self.copy()
@@ -437,7 +504,7 @@ class SparseMatrix(Protocols):
 
     def _values(self) -> Array:
         """In the stored order, as are `_rows`. Spares are zero."""
-        return _derived(self._pattern.without_spares, self.stored)
+        return derived(self._pattern.without_spares, self.stored)
 
     def _rows(self) -> Array:
         return self._pattern.columns() if self._by_columns else self._pattern.rows()
@@ -463,13 +530,13 @@ class SparseMatrix(Protocols):
         pattern, stored = self._pattern, self.stored.copy()
 
         def expect_no_zeros() -> None:
-            check(_derived(lambda x: invert(pattern.without_spares(equal(x, 0)).any()), stored), _BECAME_ZERO)
+            check(derived(lambda x: invert(pattern.without_spares(equal(x, 0)).any()), stored), _BECAME_ZERO)
 
         return listing.given(expect_no_zeros)
 
     def _expect_not_emptied(self) -> None:
         if self._listing.may_be_emptied and self.stored_count:
-            check(_derived(Array.any, self.stored), _EMPTIED)
+            check(derived(Array.any, self.stored), _EMPTIED)
 
     def _expect_scipys_cells(self, in_order: bool = True) -> None:
         self._listing.drop_zeros()
@@ -479,7 +546,7 @@ class SparseMatrix(Protocols):
         for tie in self._listing.ties:
             tie(in_order)
         if self._gaps is not None:
-            none_cancel = _derived(lambda gaps: invert(gaps.any()), self._gaps.mask())
+            none_cancel = derived(lambda gaps: invert(gaps.any()), self._gaps.mask())
             check(none_cancel, "the graph takes the entries of a sum of matrices, but some of them are zero")
 
     def _expect_canonical(self, otherwise: str = _REORDERED) -> None:
@@ -500,7 +567,7 @@ class SparseMatrix(Protocols):
             cells = self._pattern.without_spares(line * width + other, math.prod(self.shape) + arange(len(line)))
             return rises(cells.take(*places) if places else cells)
 
-        return _derived(in_order, lines._rows(), others._rows(), *[] if places is None else [places])
+        return derived(in_order, lines._rows(), others._rows(), *[] if places is None else [places])
 
     def _expect_plain(self, in_order: bool) -> None:
         """What a loop or a branch needs of an origin that only one of its matrices has."""
@@ -529,7 +596,7 @@ class SparseMatrix(Protocols):
         listing.exclude("repeats", why="SciPy would have merged the entries in place, in an abs, power or astype")
         if not in_order:
             if (firsts := self._pattern.firsts()) is not None:
-                check(_derived(invert, self._merged(firsts)), _SORTED_IN_PLACE)
+                check(derived(invert, self._merged(firsts)), _SORTED_IN_PLACE)
             return
         if listing.origin is not None:
             listing.origin.keep("coo".__eq__)
@@ -546,7 +613,7 @@ class SparseMatrix(Protocols):
             self._listing.exclude(trait, why=_CAST_OF_REPEATS)
         if (truncates or self.dtype.kind in "biu" and self.dtype.itemsize < 4) and self._pattern.firsts() is not None:
             before, after = self._mapped_by_cell(Array.astype, converted.dtype), converted._mapped_by_cell(asarray)
-            check(_derived(equal, before._values(), after._values()), f"{_CAST_OF_REPEATS}; call sum_duplicates()")
+            check(derived(equal, before._values(), after._values()), f"{_CAST_OF_REPEATS}; call sum_duplicates()")
 
     def _with_gaps_at_zeros(self, is_exact: bool) -> SparseMatrix:
         """A cell with several entries may have cancelled though none is zero."""
@@ -555,7 +622,7 @@ class SparseMatrix(Protocols):
         def mask(data: Array, is_canonical: Array) -> Array:
             return pattern.without_spares(equal(data, 0) | ~is_canonical)
 
-        gaps = Gaps(lambda: _derived(mask, stored, pattern.is_canonical()), is_exact and pattern.is_merged)
+        gaps = Gaps(lambda: derived(mask, stored, pattern.is_canonical()), is_exact and pattern.is_merged)
         return self._with(_gaps=gaps)
 
     def _count(self, in_order: bool = True) -> int:
@@ -564,12 +631,12 @@ class SparseMatrix(Protocols):
 
     def _first_of(self, stored: Array) -> Array:
         if (count := self._count()) < len(stored):
-            stored = _derived(lambda x: asarray(x[:count]).copy(), stored)
+            stored = derived(lambda x: asarray(x[:count]).copy(), stored)
         return stored
 
     def _listed(self, stored: Array) -> Array:
         """An element for each entry, in SciPy's order."""
-        return self._first_of(stored) if (places := self._places()) is None else _derived(Array.take, stored, places)
+        return self._first_of(stored) if (places := self._places()) is None else derived(Array.take, stored, places)
 
     def _compression(self) -> str:
         """The format of SciPy's sum of this matrix and another."""
@@ -605,7 +672,7 @@ class SparseMatrix(Protocols):
             self._listing.exclude("bsr", "dia", "lil", "dok", why=_BY_ROWS)
         self._listing.exclude("csr" if self._listing.format == "csc" else "csc")
         if self._listing.format == "csc":
-            is_sorted = _derived(_ascends, self._listed(self._pattern.columns()))
+            is_sorted = derived(_ascends, self._listed(self._pattern.columns()))
             check(is_sorted, "the graph takes a CSC matrix's indptr and indices, but the matrix has another format")
         return self._listing.format
 
@@ -637,7 +704,7 @@ class SparseMatrix(Protocols):
             origin.exclude(*{format}.intersection(formats), why=_TRUNCATES)
 
     def _mapped(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
-        return self.with_stored(_derived(function, self.stored, *others))._with(_gaps=self._gaps)
+        return self.with_stored(derived(function, self.stored, *others))._with(_gaps=self._gaps)
 
     def _promoted(self, other: DType) -> SparseMatrix:
         dtype = promote_pair(self.dtype, other)
@@ -661,7 +728,7 @@ class SparseMatrix(Protocols):
             return scaled
         if self._gaps.is_exact:
             return scaled._mapped(lambda data, gaps: where(gaps, 0, data), self._gaps.mask())
-        check(_derived(lambda x, gaps: where(gaps, isfinite(x), True), scaled.stored, self._gaps.mask()), _MEETS_A_GAP)
+        check(derived(lambda x, gaps: where(gaps, isfinite(x), True), scaled.stored, self._gaps.mask()), _MEETS_A_GAP)
         return scaled
 
     def _times_scalar(self, factor: Operand, by_multiply: bool) -> SparseMatrix:
@@ -692,12 +759,12 @@ class SparseMatrix(Protocols):
         merged = self._merged(firsts)
         gaps = Gaps(lambda: merged, is_exact=True)
         if self._gaps is not None:
-            gaps = self._gaps.changed(lambda mask: _derived(Array.__or__, merged, mask))
+            gaps = self._gaps.changed(lambda mask: derived(Array.__or__, merged, mask))
         return self._mapped(of_sums, firsts, *others)._with(_gaps=gaps)
 
     def _merged(self, firsts: Array) -> Array:
         """For each entry, whether an earlier one has its cell."""
-        return _derived(lambda firsts: self._pattern.without_spares(not_equal(firsts, arange(len(firsts)))), firsts)
+        return derived(lambda firsts: self._pattern.without_spares(not_equal(firsts, arange(len(firsts)))), firsts)
 
     def _expect_scipys_zeros(self, factor: Operand, cells: Zeros | None = None) -> None:
         (cells or self._zeros).expect_no_difference(factor, self._pattern, self.stored)
@@ -725,12 +792,11 @@ class SparseMatrix(Protocols):
                 return equal(spmv(indptr, indices, marks, ones(width, INT32)), 0)
             return equal(spmv_transposed(indptr, indices, marks, ones(height, INT32), width), 0)
 
-        return _derived(uncounted, gaps.mask(), *self._pattern.sound_arrays())
+        return derived(uncounted, gaps.mask(), *self._pattern.sound_arrays())
 
 
-def _derived(function: Callable[..., Array], *operands: Operand) -> Array:
-    """It is computed when its operands change, and not in the loops that only use it."""
-    return hoisted(lambda: function(*operands), *(x for x in operands if isinstance(x, Array)))
+def _taken(pattern: Pattern, places: Array, mask: Array) -> Array:
+    return derived(lambda mask, places: pattern.without_spares(mask.take(places)), mask, places)
 
 
 def _ascends(numbers: Array) -> Array:
@@ -771,7 +837,7 @@ def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
         raise Invalid(f"the indices {indices!r} and the indptr {indptr!r} don't make a matrix of shape {sizes}")
     if indices.dtype.kind not in "iu" or indptr.dtype.kind not in "iu":
         raise InvalidType(f"the indices {indices!r} and the indptr {indptr!r} must be integers")
-    indptr, indices = (x if x.dtype in (INT32, INT64) else _derived(Array.astype, x, INT64) for x in (indptr, indices))
+    indptr, indices = (x if x.dtype in (INT32, INT64) else derived(Array.astype, x, INT64) for x in (indptr, indices))
     return SparseMatrix(Pattern.of_user(indptr, indices, (sizes[0], sizes[1])), data).with_data(data)
 
 
@@ -782,14 +848,14 @@ def _product_of_matrices(a: SparseMatrix, b: SparseMatrix) -> SparseMatrix:
     for one, other in ((a, b), (b, a)):
         one._expect_scipys_zeros(other.stored)
         if one._gaps is not None and is_inexact(other.dtype):
-            has_gaps = _derived(Array.any, one._gaps.mask())
+            has_gaps = derived(Array.any, one._gaps.mask())
             check(isfinite(other._values()) | ~has_gaps, _MEETS_A_GAP)
     pattern, *terms = terms_of_product(a.pattern, b.pattern)
 
     def add_up(x: Array, y: Array, first: Array, second: Array, places: Array, is_used: Array) -> Array:
         return zeros(pattern.nnz, x.dtype).at[places].add(where(is_used, x.take(first) * y.take(second), False))
 
-    product = SparseMatrix(pattern, _derived(add_up, a.stored, b.stored, *terms))
+    product = SparseMatrix(pattern, derived(add_up, a.stored, b.stored, *terms))
     product = product._with(_is_array_class=a._is_array_class, _is_hinted=a._is_hinted)
     return product._with_gaps_at_zeros(is_exact=True)._sorted(by_columns)
 
@@ -842,8 +908,8 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
     def spread(data: Array, at: Array) -> Array:
         return zeros(pattern.nnz, data.dtype).at[at].add(data)
 
-    parts = [x.stored if at is None else _derived(spread, x.stored, at) for x, at in zip((a, b), places)]
-    total: SparseMatrix = a.with_stored(_derived(function, *parts))
+    parts = [x.stored if at is None else derived(spread, x.stored, at) for x, at in zip((a, b), places)]
+    total: SparseMatrix = a.with_stored(derived(function, *parts))
     total = total._with(_pattern=pattern, _is_hinted=a._is_hinted or b._is_hinted, _listing=listing, _zeros=cells)
     total = total._with_gaps_at_zeros(is_exact=True)._sorted(by_columns)
     return total._with(_listing=total._listing.tied(*ties)._replace(truncators=truncators))

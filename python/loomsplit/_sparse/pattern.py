@@ -71,6 +71,7 @@ class Pattern:
         arrays = (self.indptr, self.indices) if self.is_constant else current_trace().memo.get(("arrays", self.key()))
         if arrays is None:
             rows, columns = np.divmod(self.example_cells(), self.shape[1])
+            columns = columns[np.argsort(rows, kind="stable")]  # A transpose's come by columns.
             arrays = np.cumsum(np.bincount(rows + 1, minlength=self.shape[0] + 1)), columns
         return np.asarray(arrays[0]), np.asarray(arrays[1])
 

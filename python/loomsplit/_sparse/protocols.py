@@ -54,13 +54,15 @@ class Protocols(Sparse):
     __floordiv__ = __rfloordiv__ = __mod__ = __rmod__ = __divmod__ = __rdivmod__ = _refused("// or %")
     __rtruediv__, __pos__, __round__ = _refused("a divisor"), _refused("unary +"), _refused("round")
     __pow__ = __rpow__ = _refused("**, unlike A.power(p),")
-    __getitem__ = __setitem__ = __delitem__ = _refused("a subscript")
+    __setitem__ = __delitem__ = _refused("an assignment to a subscript")
     __len__, __reversed__ = _refused("len"), _refused("reversed")
     __bool__, __contains__ = _refused("a test of truth"), _refused("the operator in")
     __int__ = __float__ = __complex__ = __index__ = __trunc__ = _refused("a Python number")
 
     def __array__(self, *args: Any, **options: Any) -> Any:
         opaque = opaque_operand(sys._getframe(1))
+        if opaque is None and sys._getframe(1).f_code.co_name in ("bmat", "_block"):
+            raise InvalidType("SciPy can't join traced matrices; call ls.sparse.bmat")
         return refuse("NumPy") if opaque is None else opaque
 
     def __iter__(self) -> NoReturn:

@@ -14,8 +14,10 @@ from .._operations.elementwise import abs, equal, maximum, sqrt
 from .._operations.shapes import zeros_like
 from .._program.control import cond
 from .._symbolic.array import Array, ArrayLike
+from ._cycle import Cycle, Progress, Stage
 from ._operators import inner, ratio, vdot
-from ._restarts import Cycle, Info, Progress, Stage, choose, solve
+from ._restarts import Info, choose, solve
+from ._trail import Trail
 
 
 def _shadow(cycle: Cycle) -> Array:
@@ -32,7 +34,7 @@ def _shadow(cycle: Cycle) -> Array:
 def _bicgstab(cycle: Cycle, merges_sums: bool) -> tuple[Array, Progress]:
     shadow, lost = _shadow(cycle), float(np.finfo(cycle.r.dtype).eps) / 100
 
-    def step(state: Any, share: Array) -> tuple[Any, Array, Array]:
+    def step(state: Any, trail: Trail) -> tuple[Any, Array, Array]:
         x, r, p, rho = state
         y = cycle.M(p)
         v = cycle.A(y)
@@ -51,6 +53,7 @@ def _bicgstab(cycle: Cycle, merges_sums: bool) -> tuple[Array, Progress]:
         beta = ratio(rho_next, rho) * ratio(alpha, omega)
         # Once `r` is orthogonal to the shadow as far as rounding can tell, only a new shadow helps.
         is_stuck = equal(beta, 0) | (abs(rho_next) < lost * sqrt(squared_residual))
+        share = cycle.share(trail)
         x = x + (share * alpha) * y + (share * omega) * z
         return (x, r, r + beta * (p - omega * v), rho_next), squared_residual, is_stuck
 

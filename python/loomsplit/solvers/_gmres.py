@@ -20,9 +20,11 @@ from .._storage.complex_numbers import as_real_matrix, from_real_rows
 from .._symbolic.array import Array, ArrayLike
 from ..errors import Invalid
 from ..linalg import solve_triangular
+from ._cycle import Cycle, Progress, Stage
 from ._operators import Map, Preconditioner, inner, ratio, vdot
-from ._restarts import Cycle, Info, Progress, Stage, choose, solve
+from ._restarts import Info, choose, solve
 from ._scales import length as length_of
+from ._trail import Trail
 
 # From the number of a column and a state: the column down to its diagonal, the element below that, and the next state.
 Arnoldi: TypeAlias = Callable[[Array, Any], tuple[Array, Array, Any]]
@@ -137,7 +139,7 @@ def _least_squares(cycle: Cycle, arnoldi: Arnoldi, first: Any, length: int) -> t
     """Builds a basis. Gives the weights of its rows, and Arnoldi's last state."""
     dtype, places = cycle.r.dtype, arange(length + 1)
 
-    def step(state: Any, _: Array) -> tuple[Any, Array, Array]:
+    def step(state: Any, _: Trail) -> tuple[Any, Array, Array]:
         # `normal` is orthogonal to the columns so far, so its first element is the least residual that they allow.
         j, columns, normal, inside = state
         h, below, inside = arnoldi(j, inside)

@@ -9,8 +9,9 @@ from .._base.dtypes import FLOAT64
 from .._operations.elementwise import equal, maximum, sqrt, where
 from .._operations.shapes import zeros_like
 from .._symbolic.array import Array, ArrayLike
+from ._cycle import Cycle, Progress, Stage
 from ._operators import inner, positive, ratio
-from ._restarts import Cycle, Info, Progress, Stage, choose, solve
+from ._restarts import Info, choose, solve
 from ._scales import limits
 from ._trail import Trail
 
@@ -47,7 +48,7 @@ def _advanced(cycle: Cycle, now: _Lanczos) -> tuple[Array, Array, _Lanczos]:
 def _minres(cycle: Cycle, merges_sums: bool) -> tuple[Array, Progress]:
     negligible = float(limits(cycle.r.dtype).eps) ** (2 / 3)
 
-    def step(state: Any, _: Array) -> tuple[Any, Array, Array]:
+    def step(state: Any, _: Trail) -> tuple[Any, Array, Array]:
         x, r, w_before, w, lanczos, (cosine, sine, delta_bar, epsilon, phi_bar), widest, trail = state
         v, alpha, lanczos = _advanced(cycle, lanczos)
         u, beta = lanczos.u, lanczos.beta

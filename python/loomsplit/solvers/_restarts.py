@@ -5,8 +5,8 @@ from __future__ import annotations
 import builtins
 import functools
 import math
-from collections.abc import Callable, Mapping, Sequence
-from typing import Any, NamedTuple, TypeAlias
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
 
 from .._base.dtypes import FLOAT64, INT64, DType, real_dtype
 from .._operations.effects import check, log
@@ -18,6 +18,7 @@ from .._program.scan import scan
 from .._program.vmap import map_columns
 from .._symbolic.array import Array, ArrayLike, asarray
 from ..errors import Invalid, InvalidType
+from ._cycle import Cycle, Progress, Stage
 from ._operators import Map, as_map, as_operator, float_dtype, inner, ratio
 from ._scales import halves, length, limits, shrinker
 from ._trail import FAR, Trail
@@ -33,76 +34,6 @@ class Info(NamedTuple):
     iterations: Array
     residual: Array  # The norm of `b - A @ x`.
     converged: Array
-
-
-class Progress(NamedTuple):
-    iterations: Array
-    squared_residual: Array  # As the method's recurrence has it.
-    is_stuck: Array  # It has met a zero that it would divide by.
-    trail: Trail
-
-
-# From a state and the share of the step that `x` takes: the next state, its squared residual, and whether it is stuck.
-Step: TypeAlias = Callable[[Any, Array], tuple[Any, Array, Array]]
-
-
-class Cycle(NamedTuple):
-    """A method's task: to solve `A @ x = r` from zero.
-
-    `r` has length 1, and `A` and `M` are scaled to keep it near that, so that products of two vectors stay in range.
-    """
-
-    A: Map
-    M: Map
-    has_preconditioner: bool
-    r: Array
-    goal: Array
-    iterations: Array  # Of earlier cycles.
-    limit: Array
-    setbacks: Array  # How many of the last cycles gained nothing.
-    whole_weight: Array  # Of the trail that it retraces, or else infinite.
-    name: str
-    report: Callable[[Array], None]
-
-    def iterate(self, step: Step, state: Any) -> tuple[Any, Progress]:
-        def goes_on(both: tuple[Any, Progress]) -> Array:
-            iterations, squared_residual, is_stuck, trail = both[1]
-            is_lost = is_stuck | trail.has_passed(self.goal)
-            return (squared_residual > self.goal * self.goal) & (iterations < self.limit) & ~is_lost
-
-        def body(both: tuple[Any, Progress]) -> tuple[Any, Progress]:
-            trail = both[1].trail
-            state, squared_residual, is_stuck = step(both[0], (1 - trail.weight / self.whole_weight).astype(real))
-            self.report(squared_residual)
-            return state, Progress(both[1].iterations + 1, squared_residual, is_stuck, trail.after(squared_residual))
-
-        real = real_dtype(self.r.dtype)
-        start = Progress(self.iterations, ones((), real), zeros((), bool), Trail.start())
-        state, progress = while_loop(goes_on, body, (state, start), name=self.name)
-        return state, progress
-
-    def zero(self) -> Array:
-        return zeros((), real_dtype(self.r.dtype))
-
-    def preconditioned(self, vector: Array) -> Array | None:
-        """For a state, where without a preconditioner it would be a second copy."""
-        return self.M(vector) if self.has_preconditioner else None
-
-
-Method: TypeAlias = Callable[[Cycle], tuple[Array, Progress]]
-
-
-class Stage(NamedTuple):
-    """A method, and how its cycles are judged. Where one stalls, the solver's next takes over."""
-
-    method: Method
-    may_drift: bool = False  # It hands over once it has taken far more iterations than exact arithmetic would.
-    may_stall: bool = False  # It hands over where it gains next to nothing.
-    needs_linear_m: bool = False  # It hands over once a cycle's result isn't what its recurrence promised.
-    may_stray: bool = False  # Its trail is retraced if it does.
-    is_erratic: bool = False  # Its residual rises and falls, and it outlives breakdowns.
-    lowers_error: bool = False  # Its last iterate is its best, even if the residual has risen.
-    is_from_left: bool = False  # It lowers `M(r)`, and not `r`.
 
 
 class _Best(NamedTuple):

@@ -9,6 +9,7 @@ import pytest
 import scipy.sparse
 
 import loomsplit as ls
+from bench.wide import trace
 from loomsplit.cluster import find_program
 
 
@@ -61,6 +62,12 @@ def test_classic_cg_waits_for_one_sum_where_forecasts_hold(is_sparse, route, hop
         return ls.solvers.cg(A, b, rtol=0, maxiter=trips, throw=False)[0].sum()
 
     assert an_iteration(ls.trace(fn, trips=1), tmp_path, f"--machines 16 --workers 16 --route {route}")["hops"] < hops
+
+
+def test_a_forecasts_control_follows_its_sums_and_keeps_off_the_halos_links(tmp_path):
+    options = "--machines 16 --workers 16 --bandwidth 50 --route 4 4"
+    counts = an_iteration(trace("implicit_heat", 160**3), tmp_path, options)
+    assert counts["hops"] < 6.5 and counts["control"] < 2
 
 
 def test_workers_with_nothing_for_each_other_send_no_packets(tmp_path):

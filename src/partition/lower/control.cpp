@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "partition/common/forecast_branches.h"
 #include "partition/common/hardware.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
@@ -38,12 +39,31 @@ Edges reversed(const Edges& edges) {
 /// Whether control may ride with a value of so many bytes.
 using Riding = absl::FunctionRef<bool(uint64_t)>;
 
-/// The sends that a frame makes in every iteration.
-Edges steady_sends(plan::FrameId frame, const RankSet& members, std::vector<LoweredWorker>& workers, Riding may_ride) {
+/// The task of the body that takes a forecast's branch, if the loop has one.
+std::optional<plan::TaskId> branch_task(const Graph& graph, const plan::Frame& frame, ForecastBranch::Kind kind) {
+  for (plan::TaskId id = 0; id < frame.tasks.size() && !frame.branches.empty(); ++id) {
+    const plan::Task& task = frame.tasks[id];
+    if (task.kind != plan::TaskKind::branch || task.scope != plan::kBodyScope) continue;
+    const std::optional<ForecastBranch> branch = ForecastBranch::of(graph[frame.branches[task.target].node]);
+    if (branch && branch->kind == kind) return id;
+  }
+  return std::nullopt;
+}
+
+/// The arm that has a forecast's sums and halos, and is nearly always taken. With no forecast, it is the body.
+plan::ScopeId usual_scope(const Graph& graph, const plan::Frame& frame) {
+  const std::optional<plan::TaskId> task = branch_task(graph, frame, ForecastBranch::Kind::trusting);
+  return task ? frame.branches[frame.tasks[*task].target].arms[1] : plan::kBodyScope;
+}
+
+/// The sends that a frame makes in every iteration, or nearly.
+Edges steady_sends(const Graph& graph, plan::FrameId frame, const RankSet& members, std::vector<LoweredWorker>& workers,
+                   Riding may_ride) {
   Edges edges(workers.size());
   for (const Rank rank : ranks_in(members)) {
+    const plan::ScopeId usual = usual_scope(graph, workers[rank].frame(frame));
     for (const plan::Slot& slot : workers[rank].frame(frame).slots) {
-      if (slot.scope > plan::kBodyScope || slot.post || !may_ride(slot.bytes)) continue;
+      if ((slot.scope > plan::kBodyScope && slot.scope != usual) || slot.post || !may_ride(slot.bytes)) continue;
       for (const plan::Send& send : slot.sends) edges[rank].set(send.peer);
     }
   }
@@ -209,10 +229,10 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
     const bool counted = blocks.counted[loop];
     const uint32_t chain = counted ? std::min(graph.loops[loop].window / kWindowAChainEdge, kLongestChain) : 0;
     const std::set<uint64_t> sizes = message_sizes(workers[leader].frame(id));
-    const Edges sends = steady_sends(id, members, workers, [](uint64_t) { return true; });
+    const Edges sends = steady_sends(graph, id, members, workers, [](uint64_t) { return true; });
     // Sums keep off the links that halos fill, and control follows them.
     const auto is_light = [&](uint64_t bytes) { return !hardware.is_bulk(static_cast<int64_t>(bytes)); };
-    const Edges light = steady_sends(id, members, workers, is_light);
+    const Edges light = steady_sends(graph, id, members, workers, is_light);
     const std::optional<Tree> light_down = light == sends ? std::nullopt : reaching_all(leader, light, members);
     const std::optional<Tree> light_up = light_down ? reaching_all(leader, reversed(light), members) : std::nullopt;
     const auto may_ride = [&](uint64_t bytes) { return !light_down || is_light(bytes); };
@@ -243,6 +263,9 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
     for (const auto [parent, child] : up) {
       plan::Frame& frame = workers[child].frame(id);
       frame.control.progress_to = all_post ? plan::ControlLink{parent} : link_to(frame, parent, counted);
+      // A forecast's terms leave from an arm, which may be left out. By the branch that follows, they have gone.
+      if (std::optional<plan::TaskId>& carrier = frame.control.progress_to->carrier; !carrier && sends[child][parent])
+        carrier = branch_task(graph, frame, ForecastBranch::Kind::right);
       workers[parent].frame(id).control.progress_from.push_back(child);
     }
 

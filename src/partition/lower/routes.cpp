@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
+#include "partition/common/forecast_branches.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
@@ -46,6 +48,56 @@ Tree route(const Node& value, const RankSet& readers, const RankSet& busy, const
   return tree;
 }
 
+/// By the body of each loop with a forecast: the workers that send scalars there to other machines, and those machines
+/// with their own.
+using Tellers = std::map<RegionId, std::map<Rank, std::set<uint32_t>>>;
+
+Tellers find_tellers(const Graph& graph, const Participants& participants, const Target& target) {
+  Tellers tellers;
+  for (const Branch& branch : graph.branches) {
+    const std::optional<ForecastBranch> form = ForecastBranch::of(graph[branch.node]);
+    if (form && form->kind == ForecastBranch::Kind::trusting && target.machine_count() > 1)
+      tellers.try_emplace(graph[branch.node].region);
+  }
+  if (tellers.empty()) return tellers;
+  for (const auto& [value, readers] : participants.remote_readers) {
+    const Node& node = graph[value];
+    const auto body = tellers.find(node.region);
+    if (body == tellers.end() || !is_tiny(node) || node.type.dtype == DType::boolean) continue;
+    const uint32_t home = target.machines[node.rank];
+    for (const Rank reader : ranks_in(readers)) {
+      if (target.machines[reader] != home) body->second[node.rank].insert({home, target.machines[reader]});
+    }
+  }
+  return tellers;
+}
+
+/// A forecast's predicates come from one worker, and its scalars from each hub of its sums. A hub needs the former to
+/// make the latter, so by any other tree they would take a hop more.
+std::optional<Tree> by_hubs(const Graph& graph, const Node& predicate, RankSet readers, const Tellers& tellers,
+                            const Target& target) {
+  if (predicate.region == kRootRegion || predicate.type.dtype != DType::boolean || !is_tiny(predicate))
+    return std::nullopt;
+  const Node& owner = graph[graph.regions[predicate.region].owner];
+  const auto hubs = owner.op == Op::loop ? tellers.find(graph.loops[loop_id_of(owner)].body) : tellers.end();
+  if (hubs == tellers.end() || hubs->second.size() < 2 || 2 * hubs->second.size() > target.machine_count())
+    return std::nullopt;
+  RankSet heads;
+  for (const auto& [hub, told] : hubs->second) {
+    if (hub != predicate.rank && !readers[hub]) return std::nullopt;
+    heads.set(hub), readers.reset(hub);
+  }
+  Tree tree = star(predicate.rank, heads);
+  for (const auto& [hub, told] : hubs->second) {
+    RankSet served;
+    for (const Rank rank : ranks_in(readers)) {
+      if (told.contains(target.machines[rank])) served.set(rank), readers.reset(rank);
+    }
+    std::ranges::copy(span(target, hub, served, 0), std::back_inserter(tree));
+  }
+  return readers.none() ? std::optional(std::move(tree)) : std::nullopt;
+}
+
 }  // namespace
 
 bool posts_in(LoopId loop, const Participants& participants, const Target& target) {
@@ -55,6 +107,7 @@ bool posts_in(LoopId loop, const Participants& participants, const Target& targe
 void add_routes(const Graph& graph, const Participants& participants, const Target& target,
                 std::vector<LoweredWorker>& workers) {
   const std::vector<RankSet> busy = find_busy_workers(graph, participants);
+  const Tellers tellers = find_tellers(graph, participants, target);
   std::vector<uint32_t> posts(graph.loops.size());
   std::vector<NodeId> values;
   for (const auto& [value, readers] : participants.remote_readers) values.push_back(value);
@@ -66,8 +119,9 @@ void add_routes(const Graph& graph, const Participants& participants, const Targ
     const bool is_posted = frame != plan::kRootFrame && 2 * readers.count() > workers.size() &&
                            node.type.bytes() <= kSmallBytes && posts_in(plan::loop_of(frame), participants, target);
     const auto post = is_posted ? std::optional(posts[plan::loop_of(frame)]++) : std::nullopt;
-    for (const auto [from, to] :
-         is_posted ? star(node.rank, readers) : route(node, readers, busy[node.region], target)) {
+    std::optional<Tree> tree = is_posted ? star(node.rank, readers) : by_hubs(graph, node, readers, tellers, target);
+    if (!tree) tree = route(node, readers, busy[node.region], target);
+    for (const auto [from, to] : *tree) {
       const plan::SlotId arrival = workers[to].slot_of.at(value);
       plan::Slot& sent = workers[from].frame(frame).slots[workers[from].slot_of.at(value)];
       plan::Slot& received = workers[to].frame(frame).slots[arrival];

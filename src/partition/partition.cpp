@@ -131,7 +131,7 @@ plan::Plan better_of(plan::Plan plain, plan::Plan forecast, const Target& target
     return time_of(plain) / time_of(forecast);
   };
   const Target sustained = with_sustained_buses(target);
-  // The prediction gives each of the leader's predicates a packet, though they share one. So links can hide a gain.
+  // Within a machine, the prediction gives each of the leader's predicates a packet. So links can hide a gain.
   Target unlinked = sustained;
   unlinked.between_machines = unlinked.within_machine = {.byte_ns = 0};
   const bool fits = fullest(forecast, target) <= std::max(1.0, fullest(plain, target));

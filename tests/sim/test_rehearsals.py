@@ -9,6 +9,7 @@ import pytest
 import scipy.sparse
 
 import loomsplit as ls
+from bench.large_job import newton_pass
 from bench.wide import trace
 from loomsplit.cluster import find_program
 
@@ -62,6 +63,11 @@ def test_classic_cg_waits_for_one_sum_where_forecasts_hold(is_sparse, route, hop
         return ls.solvers.cg(A, b, rtol=0, maxiter=trips, throw=False)[0].sum()
 
     assert an_iteration(ls.trace(fn, trips=1), tmp_path, f"--machines 16 --workers 16 --route {route}")["hops"] < hops
+
+
+def test_a_wide_star_gets_a_forecast_since_its_predicates_share_a_packet(tmp_path):
+    graph = ls.trace(lambda trips: newton_pass(1024, 1024)(trips), trips=1)
+    assert an_iteration(graph, tmp_path, "--machines 64 --workers 64 --route 64 64")["hops"] < 3
 
 
 def test_a_forecasts_control_follows_its_sums_and_keeps_off_the_halos_links(tmp_path):

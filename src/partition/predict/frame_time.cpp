@@ -1,5 +1,7 @@
 #include "partition/predict/frame_time.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -9,6 +11,7 @@
 #include "base/parallel.h"
 #include "partition/common/cost.h"
 #include "partition/common/forecast_branches.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
 #include "partition/predict/tape_cost.h"
@@ -56,6 +59,13 @@ std::optional<plan::ScopeId> forecast_arm_around(const Graph& graph, const plan:
   const auto outer = std::ranges::find(frame.branches, graph.regions[region].owner, &plan::BranchScopes::node);
   if (outer == frame.branches.end()) return std::nullopt;
   return outer->arms[branch_at(graph, outer->node).arms[1] == region ? 1 : 0];
+}
+
+/// Between a forecast's passes, its predicates and scalars come from several quick tasks, and leave in one packet.
+bool is_of_the_verdict(const plan::Frame& frame, std::span<const plan::SlotId> slots) {
+  return std::ranges::all_of(slots, [&](plan::SlotId id) {
+    return frame.slots[id].scope <= plan::kBodyScope && std::cmp_less_equal(frame.slots[id].bytes, kTinyBytes);
+  });
 }
 
 class FrameModel {
@@ -319,7 +329,10 @@ class FrameModel {
     }
     for (const auto& [peer, packet] : packets) {
       const auto& [values, bytes] = packet;
-      const Hardware::Passage passage = hardware_.passage(rank, peer, bytes);
+      Hardware::Passage passage = hardware_.passage(rank, peer, bytes);
+      if (has_forecast_ && passage.at_port > 0 && is_of_the_verdict(*member.frame, slots) &&
+          !told_.emplace(rank, peer).second)
+        passage.at_each_end = passage.at_port = 0;
       const double handling = share * (passage.at_each_end + kPackingAValue * static_cast<double>(values.size()));
       JobId sent = occupy(hardware_.core_of(rank), &Load::messages, handling);
       table_.order(source.job, sent, 0, source.lag);
@@ -441,6 +454,10 @@ class FrameModel {
   std::span<const FramePart> parts_;
   plan::FrameId id_;
   bool is_resident_ = is_resident();
+  bool has_forecast_ = !parts_.empty() && std::ranges::any_of(parts_[0]->branches, [&](const auto& branch) {
+    return ForecastBranch::of(plan_.graph[branch.node]).has_value();
+  });
+  absl::flat_hash_set<std::pair<Rank, Rank>> told_;  ///< Those whose packet of the verdict has been counted.
   uint32_t window_;
   std::vector<FrameTime>& times_;
   FrameTime& time_;

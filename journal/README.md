@@ -65,6 +65,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [uneven-machines.md](uneven-machines.md) | Cuts by cores and by the model of processor, and tiles that were priced wrongly |
 | [bundles.md](bundles.md) | Exchanges among all as one value a worker, long repeats, and claims against use |
 | [partners.md](partners.md) | No packets between workers that have nothing for each other, and messages that cross once |
+| [weaves.md](weaves.md) | A pipeline's steps as one loop, so that the one pass wins on four cores |
 | [forecast-sums.md](forecast-sums.md) | Foretelling a sum to the last bit, so that CG makes one pass and waits once |
 | [sums-beside-halos.md](sums-beside-halos.md) | Hiding a Krylov method's halos behind all its sums, and control with one sum |
 | [rounds.md](rounds.md) | Computed indices, in rounds |

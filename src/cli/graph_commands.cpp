@@ -57,6 +57,9 @@ Json to_json(const partition::LoopFigures& loop) {
           {"bytes_per_iteration", loop.bytes_per_iteration},
           {"link_bytes_per_iteration", loop.link_bytes_per_iteration},
           {"halo_period", loop.halo_period},
+          {"forecasts_sums", loop.forecasts_sums},
+          {"pipelines", loop.pipelines},
+          {"longest_leap", loop.longest_leap},
           {"control_edges", loop.control_edges},
           {"control_edges_on_data", loop.control_edges_on_data}};
 }

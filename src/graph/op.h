@@ -39,7 +39,7 @@ enum class Op : uint8_t {
   threefry,  ///< (key, counter) 64 random bits, by Threefry-2x32 with 20 rounds. An int64's high half is its first word.
   less, less_equal, greater, greater_equal, equal, not_equal,
   where,  ///< (condition, if true, if false)
-  multiply_add,  ///< (a, b, c) `a * b + c` of floats, rounded once. Only a tape makes it, of a small `matmul`.
+  multiply_add,  ///< (a, b, c) `a * b + c` of floats, rounded once. Only tapes and forecasts make it.
   add_n,  ///< (terms of one type...) Neighbours are added in pairs, level by level; an odd one is carried up.
 
   // Reductions keep the dtype, except for the indices, which are int64. Reduced axes are dropped.
@@ -55,7 +55,7 @@ enum class Op : uint8_t {
   partial_sum,     ///< (piece) [see `SumLeaves`] Gives accumulators.
   partial_matmul,  ///< (piece of a, piece of b) [whether the whole b has one column] Gives accumulators.
   merge_sums,      ///< (accumulators of one type...)
-  round_sum,       ///< (accumulators) [dtype]
+  round_sum,       ///< (accumulators) [dtype, or `rounding_rest_attrs` for what rounding to float64 leaves]
 
   /// (terms of one type...) [`add_n`, `merge_sums`, `max`, `min`, `any` or `all`] Only the compiler makes it. It combines
   /// terms that lie on several workers, element by element, as that operation would.

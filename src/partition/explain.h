@@ -38,6 +38,9 @@ struct LoopFigures {
   uint64_t bytes_per_iteration = 0;       ///< Those of deep halos are spread over their period.
   uint64_t link_bytes_per_iteration = 0;  ///< The most of them that one machine sends to others, or gets from them.
   uint32_t halo_period = 1;               ///< With deep halos, their messages go only once in this many iterations.
+  bool forecasts_sums = false;            ///< See forecast/forecasts.h.
+  uint64_t pipelines = 0;                 ///< In the blocks of the participant that has most.
+  uint32_t longest_leap = 1;              ///< In iterations.
   uint64_t control_edges = 0;
   uint64_t control_edges_on_data = 0;  ///< Those whose records may wait for data that is sure to leave.
 };

@@ -36,7 +36,7 @@ struct Pipeline {
   };
 
   struct Argument {
-    uint32_t array = 0;  ///< Unless it is in a ring.
+    uint32_t array = 0;  ///< Or the number of its ring.
     /// In an array, for the first point of the step's box. In the rings, for the first point of the tile.
     int64_t offset = 0;
     Point strides{};

@@ -328,10 +328,12 @@ class Finisher {
       const auto shift = [&](size_t axis) {
         return axes_[axis].wraps ? wrapped((*use.shift)[axis], axis) : (*use.shift)[axis];
       };
-      const auto& [planes, offset, strides] = rings_.at(use.at.base);
+      const auto ring = rings_.find(use.at.base);
+      const auto& [planes, offset, strides] = ring->second;
       step.arguments.push_back(
-          {0, offset + shift(kRows) * strides[kRows] + (shift(kColumns) + use.column) * strides[kColumns], strides,
-           planes, shift(kPlanes)});
+          {static_cast<uint32_t>(std::distance(rings_.begin(), ring)),
+           offset + shift(kRows) * strides[kRows] + (shift(kColumns) + use.column) * strides[kColumns], strides, planes,
+           shift(kPlanes)});
     }
     made_.pipeline.steps.push_back(std::move(step));
   }

@@ -2,6 +2,7 @@
 #include "tape/pipeline_program.h"
 
 #include <map>
+#include <ranges>
 
 #include "tape/columns.h"
 #include "tape/memory.h"
@@ -9,10 +10,24 @@
 namespace loomsplit::tape {
 namespace {
 
+constexpr int64_t kFewestWovenColumns = 16;
+
+/// Along an axis as it would be if it didn't wrap.
+struct Range {
+  int64_t begin = INT64_MIN, end = INT64_MAX;
+
+  bool is_empty() const { return begin >= end; }
+  Range operator&(const Range& other) const { return {std::max(begin, other.begin), std::min(end, other.end)}; }
+  Range operator+(int64_t by) const { return {begin + by, end + by}; }
+  Range before(const Range& other) const { return *this & Range{.end = other.begin}; }
+  Range after(const Range& other) const { return *this & Range{.begin = other.end}; }
+  bool operator==(const Range&) const = default;
+};
+
 uint64_t pointer_bytes(const Pipeline& pipeline) {
-  size_t most = 0;
-  for (const Pipeline::Step& step : pipeline.steps) most = std::max(most, step.arguments.size());
-  return cache_lines_of(most * sizeof(char*));
+  size_t count = 0;
+  for (const Pipeline::Step& step : pipeline.steps) count += step.arguments.size();
+  return cache_lines_of(count * sizeof(char*));
 }
 
 /// Visits the points of the step's box that a tile and its rim have, and how far round the axis those lie from it.
@@ -21,9 +36,16 @@ void for_each_range(const Pipeline& pipeline, const Pipeline::Step& step, size_t
   const int64_t begin = along.first(tile) - step.before[axis], end = along.first(tile + 1) + step.after[axis];
   const int64_t laps = along.wraps ? divide_up(std::max(step.before[axis], step.after[axis]), along.extent) : 0;
   for (int64_t lap = -laps * along.extent; lap <= laps * along.extent; lap += along.extent) {
-    const int64_t from = std::max(begin - lap, step.begin[axis]), to = std::min(end - lap, step.end[axis]);
-    if (from < to) visit(from, to, lap);
+    const Range range = Range{begin, end} & (Range{step.begin[axis], step.end[axis]} + lap);
+    if (!range.is_empty()) visit(range, lap);
   }
+}
+
+/// Those of them that aren't round the axis.
+Range own_range(const Pipeline& pipeline, const Pipeline::Step& step, size_t axis, int64_t tile) {
+  Range own{0, 0};
+  for_each_range(pipeline, step, axis, tile, [&](const Range& range, int64_t lap) { own = lap == 0 ? range : own; });
+  return own;
 }
 
 /// Of the reads of an array, the one that is furthest ahead fetches its next plane.
@@ -32,7 +54,9 @@ FarArguments far_arguments_of(const Pipeline& pipeline, const Pipeline::Step& st
     return std::ranges::any_of(pipeline.steps, [&](const Pipeline::Step& other) {
       return other.after[kPlanes] > step.after[kPlanes] &&
              other.end[kPlanes] - other.begin[kPlanes] > pipeline.axes[kPlanes].extent / 2 &&
-             std::ranges::count(other.arguments, array, &Pipeline::Argument::array) > 0;
+             std::ranges::any_of(other.arguments, [&](const Pipeline::Argument& argument) {
+               return argument.ring_planes == 0 && argument.array == array;
+             });
     });
   };
   FarArguments far;
@@ -55,6 +79,229 @@ FarArguments far_arguments_of(const Pipeline& pipeline, const Pipeline::Step& st
 
 }  // namespace
 
+/// Makes each column of tiles its formulas.
+class PipelineProgram::Cutter {
+ public:
+  struct Formulas {
+    std::vector<Formula> formulas;
+    std::vector<FarArguments> far;
+
+    uint32_t add(Formula formula, const FarArguments& own) {
+      uint32_t index = 0;
+      while (index < far.size() && (formulas[index] != formula || far[index] != own)) ++index;
+      if (index == far.size()) formulas.push_back(std::move(formula)), far.push_back(own);
+      return index;
+    }
+  };
+
+  Cutter(const Pipeline& pipeline, const Weaver& weaver, int64_t cache_bytes) : pipeline_(pipeline), weaver_(weaver) {
+    int64_t bytes_read = 0;
+    for (const Pipeline::Array& array : pipeline.arrays) bytes_read += array.is_written ? 0 : array.bytes;
+    for (const Pipeline::Step& step : pipeline.steps) {
+      far_.push_back(far_arguments_of(pipeline, step));
+      if (bytes_read < cache_bytes) far_.back().bypassing.clear();
+    }
+  }
+
+  Column cut(int64_t tile, bool weaves) {
+    Column column;
+    uint32_t step = 0;
+    for (const Weaver::Group& group : weaver_.groups()) {
+      const std::optional<Range> common = weaves ? common_columns(group, tile) : std::nullopt;
+      if (!common) continue;
+      for (; step < group.first; ++step) add_parts(column, step, tile);
+      const auto first_part = static_cast<uint32_t>(column.parts.size());
+      for (; step < group.end; ++step)
+        add_parts(column, step, tile, *common, std::ranges::binary_search(group.strands, step));
+      column.weaves.push_back({first_part, static_cast<uint32_t>(column.parts.size()),
+                               add_weave(group, std::span(column.parts).subspan(first_part))});
+    }
+    for (; step < pipeline_.steps.size(); ++step) add_parts(column, step, tile);
+    return column;
+  }
+
+  Formulas plain, woven;
+
+ private:
+  /// No leaf of a sum may be cut.
+  std::optional<Range> common_columns(const Weaver::Group& group, int64_t tile) const {
+    const auto columns = [&](uint32_t step) { return own_range(pipeline_, pipeline_.steps[step], kColumns, tile); };
+    Range common;
+    for (const uint32_t step : group.strands) common = common & columns(step);
+    const auto is_cut = [&](uint32_t step) {
+      return pipeline_.steps[step].formula.reduces() && columns(step) != common;
+    };
+    if (common.end - common.begin < kFewestWovenColumns || std::ranges::any_of(group.strands, is_cut)) return {};
+    return common;
+  }
+
+  void add_parts(Column& column, uint32_t index, int64_t tile, const Range& common = {0, 0}, bool is_strand = false) {
+    const Pipeline::Step& step = pipeline_.steps[index];
+    for_each_range(pipeline_, step, kColumns, tile, [&](const Range& all, int64_t lap) {
+      const auto add = [&](const Range& range, Part::Place place) {
+        if (range.is_empty()) return;
+        Part& part = column.parts.emplace_back(Part{.step = index, .place = place});
+        const int64_t start = step.begin[kColumns] + lap, in_tile = start - pipeline_.axes[kColumns].first(tile);
+        for (const Pipeline::Argument& argument : step.arguments)
+          part.offsets.push_back(argument.offset +
+                                 (argument.ring_planes > 0 ? in_tile * argument.strides[kColumns] : 0));
+        const auto skip = [&](uint16_t argument, int64_t bytes) { part.offsets[argument] += bytes; };
+        part.formula = plain.add(columns_of(step.formula, range.begin - start, range.end - start, skip), far_[index]);
+      };
+      if (!is_strand || lap != 0) return add(all, (all & common).is_empty() ? Part::Place::apart : Part::Place::across);
+      add(all.before(common), Part::Place::apart);
+      add(common, Part::Place::woven);
+      add(all.after(common), Part::Place::apart);
+    });
+  }
+
+  uint32_t add_weave(const Weaver::Group& group, std::span<const Part> parts) {
+    std::vector<uint32_t> formulas;
+    for (const Part& part : parts) {
+      if (part.place == Part::Place::woven) formulas.push_back(part.formula);
+    }
+    const auto [known, is_new] = weaves_.try_emplace({group.first, formulas});
+    if (!is_new) return known->second;
+    std::vector<Weaver::Woven> strands;
+    for (const uint32_t index : formulas) strands.push_back({plain.formulas[index], plain.far[index]});
+    auto [formula, far] = weaver_.weave(group, strands);
+    return known->second = woven.add(std::move(formula), far);
+  }
+
+  const Pipeline& pipeline_;
+  const Weaver& weaver_;
+  std::vector<FarArguments> far_;  ///< By step.
+  std::map<std::pair<uint32_t, std::vector<uint32_t>>, uint32_t> weaves_;
+};
+
+/// Lists a tile's jobs.
+class PipelineProgram::Dealer {
+ public:
+  Dealer(const PipelineProgram& program, char* const* arguments, char* rings)
+      : program_(program), pipeline_(*program.pipeline_), arguments_(arguments), rings_(rings) {
+    const auto& axes = pipeline_.axes;
+    const int64_t number = *reinterpret_cast<const int64_t*>(arguments[0]), of_rows = number / axes[kColumns].tiles;
+    place_ = {of_rows / axes[kRows].tiles, of_rows % axes[kRows].tiles, number % axes[kColumns].tiles};
+    tile_.end = axes[kPlanes].first(place_[kPlanes] + 1);
+  }
+
+  Tile deal() && {
+    const Column& column = program_.columns_[place_[kColumns]];
+    const std::span parts = column.parts;
+    uint32_t next = 0;
+    for (const Weave& weave : column.weaves) {
+      const MachineCode::Function function = program_.woven_code_.function(weave.formula);
+      const std::span own = parts.first(weave.end_part).subspan(weave.first_part);
+      const Patch woven = function == nullptr ? kNothing : woven_patch(own);
+      if (woven.is_empty()) continue;
+      for (; next < weave.end_part; ++next) add_jobs(parts[next], next < weave.first_part ? kNothing : woven);
+      Job job{function, 0, static_cast<uint32_t>(tile_.pointers.size())};
+      for (const Part& part : own) {
+        if (part.place == Part::Place::woven) add_pointers(part, woven, {});
+      }
+      add_job(job, woven);
+    }
+    for (; next < parts.size(); ++next) add_jobs(parts[next], kNothing);
+    return std::move(tile_);
+  }
+
+ private:
+  struct Patch {
+    Range times, rows;
+
+    bool is_empty() const { return times.is_empty() || rows.is_empty(); }
+    Patch operator&(const Patch& other) const { return {times & other.times, rows & other.rows}; }
+  };
+  static constexpr Patch kNothing{{0, 0}, {0, 0}};
+
+  void for_each_patch(const Part& part, auto visit) const {
+    const Pipeline::Step& step = pipeline_.steps[part.step];
+    for_each_range(pipeline_, step, kPlanes, place_[kPlanes], [&](const Range& planes, int64_t plane_lap) {
+      for_each_range(pipeline_, step, kRows, place_[kRows], [&](const Range& rows, int64_t row_lap) {
+        visit(Patch{planes + -program_.weaver_.lead_of(part.step), rows}, Point{plane_lap, row_lap});
+      });
+    });
+  }
+
+  /// Where all the strands are at work, and no other step of their group is.
+  Patch woven_patch(std::span<const Part> parts) const {
+    Patch common;
+    for (const Part& part : parts) {
+      if (part.place != Part::Place::woven) continue;
+      const auto own = [&](size_t axis) {
+        return own_range(pipeline_, pipeline_.steps[part.step], axis, place_[axis]);
+      };
+      common = common & Patch{own(kPlanes) + -program_.weaver_.lead_of(part.step), own(kRows)};
+    }
+    for (const Part& part : parts) {
+      if (part.place != Part::Place::across) continue;
+      for_each_patch(part, [&](const Patch& other, const Point& /*laps*/) {
+        if ((common & other).is_empty()) return;
+        const auto size = [](const Patch& patch) {
+          return patch.is_empty() ? 0 : (patch.times.end - patch.times.begin) * (patch.rows.end - patch.rows.begin);
+        };
+        common = std::ranges::max(around(common, common & other), {}, size);
+      });
+    }
+    return common;
+  }
+
+  /// What is left of the patch without the hole, which lies within it.
+  static std::array<Patch, 4> around(const Patch& patch, const Patch& hole) {
+    return {{{patch.times.before(hole.times), patch.rows},
+             {patch.times.after(hole.times), patch.rows},
+             {hole.times, patch.rows.before(hole.rows)},
+             {hole.times, patch.rows.after(hole.rows)}}};
+  }
+
+  void add_jobs(const Part& part, const Patch& woven) {
+    for_each_patch(part, [&](const Patch& all, const Point& laps) {
+      const auto add = [&](const Patch& patch) {
+        if (patch.is_empty()) return;
+        const Job job{program_.code_.function(part.formula), part.formula,
+                      static_cast<uint32_t>(tile_.pointers.size())};
+        add_pointers(part, patch, laps);
+        add_job(job, patch);
+      };
+      if (part.place != Part::Place::woven || (all & woven).is_empty()) return add(all);
+      std::ranges::for_each(around(all, woven), add);
+    });
+  }
+
+  /// It takes the pointers that have been added since its first.
+  void add_job(Job job, const Patch& patch) {
+    job.pointers = tile_.pointers.size() - job.first_pointer;
+    job.begin = patch.times.begin, job.end = patch.times.end, job.rows = patch.rows.end - patch.rows.begin;
+    tile_.begin = std::min(tile_.begin, job.begin);
+    tile_.jobs.push_back(job);
+  }
+
+  void add_pointers(const Part& part, const Patch& patch, const Point& laps) {
+    const Pipeline::Step& step = pipeline_.steps[part.step];
+    const int64_t plane = patch.times.begin + program_.weaver_.lead_of(part.step);
+    for (size_t k = 0; const auto& [array, offset, strides, ring_planes, shift] : step.arguments) {
+      const int64_t first_row =
+          ring_planes > 0 ? pipeline_.axes[kRows].first(place_[kRows]) : step.begin[kRows] + laps[kRows];
+      const int64_t bytes = part.offsets[k++] + (patch.rows.begin - first_row) * strides[kRows];
+      Pointer pointer{(ring_planes > 0 ? rings_ : arguments_[array]) + bytes, strides[kPlanes],
+                      plane - laps[kPlanes] - step.begin[kPlanes]};
+      if (ring_planes > 0) {
+        pointer.plane = ((plane + shift) % ring_planes + ring_planes) % ring_planes;
+        pointer.planes = ring_planes;
+      }
+      tile_.pointers.push_back(pointer);
+      tile_.strides.push_back({0, 0, strides[kRows]});
+    }
+  }
+
+  const PipelineProgram& program_;
+  const Pipeline& pipeline_;
+  char* const* arguments_;
+  char* rings_;
+  Point place_{};  ///< Among the tiles.
+  Tile tile_;
+};
+
 uint64_t PipelineProgram::workspace_bytes(const Pipeline& pipeline) {
   size_t most = 0;
   for (const Pipeline::Step& step : pipeline.steps) most = std::max(most, Interpreter::workspace_bytes(step.formula));
@@ -62,76 +309,19 @@ uint64_t PipelineProgram::workspace_bytes(const Pipeline& pipeline) {
 }
 
 PipelineProgram::PipelineProgram(const Pipeline& pipeline, kernels::Isa isa, bool generates_code, int64_t cache_bytes)
-    : pipeline_(&pipeline), pointer_bytes_(pointer_bytes(pipeline)) {
-  const std::vector<FarArguments> far = cut_columns(cache_bytes);
-  code_ = MachineCode(formulas_, far, generates_code ? isa : kernels::Isa::baseline);
+    : pipeline_(&pipeline), weaver_(pipeline), pointer_bytes_(pointer_bytes(pipeline)) {
+  const kernels::Isa generated = generates_code ? isa : kernels::Isa::baseline;
+  Cutter cutter(pipeline, weaver_, cache_bytes);
+  for (int64_t tile = 0; tile < pipeline.axes[kColumns].tiles; ++tile)
+    columns_.push_back(cutter.cut(tile, generated != kernels::Isa::baseline));
+  code_ = MachineCode(cutter.plain.formulas, cutter.plain.far, generated);
+  woven_code_ = MachineCode(cutter.woven.formulas, cutter.woven.far, generated);
+  formulas_ = std::move(cutter.plain.formulas);
   for (const Formula& formula : formulas_) interpreters_.emplace_back(formula, isa);
 }
 
-std::vector<FarArguments> PipelineProgram::cut_columns(int64_t cache_bytes) {
-  int64_t bytes_read = 0;
-  for (const Pipeline::Array& array : pipeline_->arrays) bytes_read += array.is_written ? 0 : array.bytes;
-  std::vector<FarArguments> far;
-  const Pipeline::Axis& along = pipeline_->axes[kColumns];
-  columns_.resize(along.tiles);
-  for (uint32_t index = 0; index < pipeline_->steps.size(); ++index) {
-    const Pipeline::Step& step = pipeline_->steps[index];
-    FarArguments own = far_arguments_of(*pipeline_, step);
-    if (bytes_read < cache_bytes) own.bypassing.clear();
-    for (int64_t tile = 0; tile < along.tiles; ++tile) {
-      for_each_range(*pipeline_, step, kColumns, tile, [&](int64_t from, int64_t to, int64_t lap) {
-        Part& part = columns_[tile].emplace_back(Part{index});
-        const int64_t start = step.begin[kColumns], in_tile = start + lap - along.first(tile);
-        for (const Pipeline::Argument& argument : step.arguments)
-          part.offsets.push_back(argument.offset +
-                                 (argument.ring_planes > 0 ? in_tile * argument.strides[kColumns] : 0));
-        Formula formula = columns_of(step.formula, from - start, to - start,
-                                     [&](uint16_t argument, int64_t bytes) { part.offsets[argument] += bytes; });
-        while (part.formula < far.size() && (formulas_[part.formula] != formula || far[part.formula] != own))
-          ++part.formula;
-        if (part.formula == far.size()) formulas_.push_back(std::move(formula)), far.push_back(own);
-      });
-    }
-  }
-  return far;
-}
-
 PipelineProgram::Tile PipelineProgram::prepare(char* const* arguments, char* workspace) const {
-  const auto& axes = pipeline_->axes;
-  const int64_t number = *reinterpret_cast<const int64_t*>(arguments[0]), of_rows = number / axes[kColumns].tiles;
-  const int64_t plane = of_rows / axes[kRows].tiles, row = of_rows % axes[kRows].tiles;
-  const Point corner{axes[kPlanes].first(plane), axes[kRows].first(row)};
-  Tile tile{.end = axes[kPlanes].first(plane + 1)};
-  for (const Part& part : columns_[number % axes[kColumns].tiles]) {
-    const Pipeline::Step& step = pipeline_->steps[part.step];
-    for_each_range(*pipeline_, step, kPlanes, plane, [&](int64_t front, int64_t back, int64_t plane_lap) {
-      for_each_range(*pipeline_, step, kRows, row, [&](int64_t top, int64_t bottom, int64_t row_lap) {
-        add_job(tile, part, corner, {front, top}, {back, bottom}, {plane_lap, row_lap}, arguments, workspace);
-      });
-    });
-  }
-  return tile;
-}
-
-void PipelineProgram::add_job(Tile& tile, const Part& part, const Point& corner, const Point& begin, const Point& end,
-                              const Point& laps, char* const* arguments, char* rings) const {
-  const Pipeline::Step& step = pipeline_->steps[part.step];
-  const int64_t delay = laps[kPlanes] - step.after[kPlanes];
-  tile.jobs.push_back({part.formula, static_cast<uint32_t>(tile.pointers.size()),
-                       static_cast<uint32_t>(step.arguments.size()), begin[kPlanes] + delay, end[kPlanes] + delay,
-                       end[kRows] - begin[kRows]});
-  tile.begin = std::min(tile.begin, tile.jobs.back().begin);
-  for (size_t k = 0; const auto& [array, offset, strides, ring_planes, shift] : step.arguments) {
-    const int64_t row = begin[kRows] + (ring_planes > 0 ? laps[kRows] - corner[kRows] : -step.begin[kRows]);
-    Pointer pointer{(ring_planes > 0 ? rings : arguments[array]) + (part.offsets[k++] + row * strides[kRows]),
-                    strides[kPlanes], begin[kPlanes] - step.begin[kPlanes]};
-    if (ring_planes > 0) {
-      pointer.plane = ((begin[kPlanes] + laps[kPlanes] + shift) % ring_planes + ring_planes) % ring_planes;
-      pointer.planes = ring_planes;
-    }
-    tile.pointers.push_back(pointer);
-    tile.strides.push_back({0, 0, strides[kRows]});
-  }
+  return Dealer(*this, arguments, workspace).deal();
 }
 
 void PipelineProgram::run(Tile& tile, char* workspace) const {
@@ -145,8 +335,8 @@ void PipelineProgram::run(Tile& tile, char* workspace) const {
         if (++plane == planes) plane = 0;
       }
       const PerRowAxis* strides = &tile.strides[job.first_pointer];
-      if (const MachineCode::Function function = code_.function(job.formula)) {
-        function(arguments, strides, job.rows);
+      if (job.function != nullptr) {
+        job.function(arguments, strides, job.rows);
       } else {
         interpreters_[job.formula].run(arguments, strides, job.rows,
                                        workspace + pipeline_->ring_bytes + pointer_bytes_);

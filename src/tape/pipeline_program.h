@@ -3,13 +3,15 @@
 
 #include "tape/interpreter.h"
 #include "tape/machine_code.h"
+#include "tape/weaves.h"
 
 namespace loomsplit::tape {
 
 class PipelineProgram {
  public:
-  /// Some planes of one step.
+  /// Some planes of one step, or of several that are woven.
   struct Job {
+    MachineCode::Function function = nullptr;  ///< Without one, the formula is interpreted.
     uint32_t formula = 0, first_pointer = 0, pointers = 0;
     int64_t begin = 0, end = 0;  ///< The times at which it runs.
     int64_t rows = 0;
@@ -41,16 +43,25 @@ class PipelineProgram {
   struct Part {
     uint32_t step = 0, formula = 0;
     std::vector<int64_t> offsets;  ///< For each argument.
+    /// The columns of its step's weave lie apart from it, or are just its own, or neither.
+    enum class Place : uint8_t { apart, woven, across } place = Place::apart;
   };
-
-  std::vector<FarArguments> cut_columns(int64_t cache_bytes);
-  void add_job(Tile& tile, const Part& part, const Point& corner, const Point& begin, const Point& end,
-               const Point& laps, char* const* arguments, char* rings) const;
+  /// The parts of a group of steps.
+  struct Weave {
+    uint32_t first_part = 0, end_part = 0, formula = 0;
+  };
+  struct Column {
+    std::vector<Part> parts;
+    std::vector<Weave> weaves;
+  };
+  class Cutter;
+  class Dealer;
 
   const Pipeline* pipeline_;
-  std::vector<std::vector<Part>> columns_;
+  Weaver weaver_;
+  std::vector<Column> columns_;
   std::vector<Formula> formulas_;
-  MachineCode code_;
+  MachineCode code_, woven_code_;
   std::vector<Interpreter> interpreters_;
   uint64_t pointer_bytes_;
 };

@@ -13,6 +13,7 @@
 #include "graph/sum_order.h"
 #include "kernels/loops.h"
 #include "tape/tape.h"
+#include "tape/weaves.h"
 #include "tape/x86_vectors.h"
 
 namespace loomsplit::tape {
@@ -31,6 +32,23 @@ constexpr unsigned kFewestChainsInACall = 4;
 /// One for each operand that may be in the frame.
 constexpr int kStagingRegisters = 3;
 
+bool is_exit(const Instruction& step) { return step.op == Instruction::kStore || step.op == kAddToTotal; }
+
+/// Their arguments.
+std::vector<uint16_t> totals_of(const Formula& formula) {
+  std::vector<uint16_t> totals;
+  for (const Instruction& step : formula.instructions) {
+    if (step.op == kAddToTotal) totals.push_back(step.store);
+  }
+  if (totals.empty() && formula.reduces()) totals.push_back(formula.totals);
+  return totals;
+}
+
+DType reduced_dtype(const Formula& formula) {
+  const auto adding = std::ranges::find(formula.instructions, kAddToTotal, &Instruction::op);
+  return (adding == formula.instructions.end() ? formula.instructions.back() : *adding).out;
+}
+
 bool has_short_offsets(const Formula& formula) {
   const auto is_short = [](int64_t step) { return std::abs(step) <= kLongestStep; };
   return formula.length <= kLongestRow && std::ranges::all_of(formula.segments, is_short, &Segment::step) &&
@@ -38,7 +56,7 @@ bool has_short_offsets(const Formula& formula) {
 }
 
 /// The row is done in strides of several vectors. Strides in which no segment ends share the code of a loop.
-/// `rdi` points at the arguments, `rcx` is the stride's first column, `rsi` is where the next sum goes, and
+/// `rdi` points at the arguments, `rcx` is the stride's first column, `rsi` is the offset of the next total, and
 /// `r9` is the column at which its leaf ends. `r10` points at the strides, and `r11` counts the rows that are left.
 ///
 /// Each of the formula's registers has a home in the frame, for a vector of each chain. The busiest live in the
@@ -50,13 +68,16 @@ class Generator : X86Vectors {
         formula_(formula),
         far_(far),
         loops_(kernels::loops_for(isa)),
-        reduced_(formula.instructions.back().out),
+        totals_(totals_of(formula)),
+        reduced_(reduced_dtype(formula)),
         calls_(std::ranges::count_if(formula.instructions, [&](const Instruction& step) { return needs_call(step); })),
         accumulators_(formula.reduces() ? kLaneBytes / size_of(reduced_) / width() : 0),
+        are_totals_held_(totals_.size() == 1 || 4 * all_accumulators() <= registers()),
         chains_(count_chains()),
         stride_(std::max(chains_, accumulators_) * width()) {
     for (const Instruction& step : formula_.instructions) {
-      if (can_bypass(step) && std::ranges::binary_search(far_.bypassing, step.store)) bypassing_.push_back(step.store);
+      if (step.op != kAddToTotal && can_bypass(step) && std::ranges::binary_search(far_.bypassing, step.store))
+        bypassing_.push_back(step.store);
     }
     allocate_registers();
     if (calls_ == 0 && formula_.length > stride_) hold_arguments();
@@ -64,6 +85,7 @@ class Generator : X86Vectors {
 
   Bytes generate() {
     if (calls_ > 0 && (formula_.length < kFewestInACall || 3 * calls_ > std::ssize(formula_.instructions))) return {};
+    if (calls_ > 0 && is_woven()) return {};
     for (const auto& [index, pointer] : pointers_) push(pointer);
     if (has_frame()) {
       push(rbp);
@@ -95,13 +117,17 @@ class Generator : X86Vectors {
  private:
   static constexpr int kInFrame = -1;
 
-  bool needs_call(const Instruction& step) const { return has_kernel(step.op) && !covers(step); }
+  bool needs_call(const Instruction& step) const { return !is_exit(step) && has_kernel(step.op) && !covers(step); }
+  bool is_woven() const { return std::ranges::count(formula_.instructions, kAddToTotal, &Instruction::op) > 0; }
   bool can_bypass(const Instruction& step) const {
     return step.store_step == 1 && fills_a_lane(step.out) && may_bypass_caches(formula_.length * size_of(step.out));
   }
   bool uses_homes() const { return calls_ > 0 || std::ranges::count(physical_, kInFrame) > 0; }
-  bool has_frame() const { return uses_homes() || !bypassing_.empty(); }
-  int free_registers() const { return registers() - kSpareRegisters - accumulators_; }
+  bool has_frame() const { return uses_homes() || !bypassing_.empty() || !are_totals_held_; }
+  int all_accumulators() const { return accumulators_ * static_cast<int>(totals_.size()); }
+  /// Accumulators that are in the frame pass through two registers.
+  int first_free_register() const { return kSpareRegisters + (are_totals_held_ ? all_accumulators() : 2); }
+  int free_registers() const { return registers() - first_free_register(); }
 
   /// A leaf must be a whole number of strides.
   int count_chains() const {
@@ -113,7 +139,7 @@ class Generator : X86Vectors {
   void allocate_registers() {
     std::vector<int> uses(formula_.registers), busiest(formula_.registers);
     for (const Instruction& step : formula_.instructions) {
-      if (step.op != Instruction::kStore) ++uses[step.result];
+      if (!is_exit(step)) ++uses[step.result];
       for (int k = 0; k < step.arity; ++k) {
         if (k != step.uniform) ++uses[step.operands[k]];
       }
@@ -123,7 +149,7 @@ class Generator : X86Vectors {
     if (formula_.registers * chains_ > free_registers())
       busiest.resize((free_registers() - kStagingRegisters) / chains_);
     physical_.assign(formula_.registers, kInFrame);
-    for (int next_free = kSpareRegisters + accumulators_; const int reg : busiest)
+    for (int next_free = first_free_register(); const int reg : busiest)
       physical_[reg] = std::exchange(next_free, next_free + chains_);
   }
 
@@ -141,7 +167,7 @@ class Generator : X86Vectors {
       for (int index = step.operands[0]; step.op == Instruction::kLoad && index < step.operands[1]; ++index) {
         if (formula_.segments[index].step == 1) hold(formula_.segments[index].argument);
       }
-      if (step.store != Instruction::kNone && step.store_step == 1) hold(step.store);
+      if (step.store != Instruction::kNone && step.op != kAddToTotal && step.store_step == 1) hold(step.store);
       if (step.uniform != Instruction::kNone && next_vector < registers())
         uniforms_.emplace(&step, vector(next_vector++));
     }
@@ -155,7 +181,7 @@ class Generator : X86Vectors {
     for (const auto& [step, held] : uniforms_) load_uniform(held, *step);
     xor_(ecx, ecx);
     if (formula_.reduces()) {
-      mov(rsi, argument(formula_.totals));
+      xor_(esi, esi);
       if (formula_.has_leaves()) mov(r9d, formula_.leaf);
       clear_totals();
     }
@@ -186,7 +212,16 @@ class Generator : X86Vectors {
   }
 
   Xbyak::Address argument(int index) const { return ptr[rdi + index * sizeof(char*)]; }
-  Vector accumulator(int index) const { return vector(kSpareRegisters + index); }
+  Vector accumulator(int index, int staging = 0) const {
+    return vector(kSpareRegisters + (are_totals_held_ ? index : staging));
+  }
+  Vector fetch_accumulator(int index, int staging = 0) {
+    if (!are_totals_held_) vmovaps(accumulator(index, staging), ptr[rsp + saved_offset(index)]);
+    return accumulator(index, staging);
+  }
+  void keep_accumulator(int index) {
+    if (!are_totals_held_) vmovaps(ptr[rsp + saved_offset(index)], accumulator(index));
+  }
   int64_t whole_strides(int64_t columns) const { return round_up(columns, stride_); }
 
   // After the homes come a call's narrow operands and result, the accumulators, six general registers, and the room
@@ -194,7 +229,7 @@ class Generator : X86Vectors {
   Place home(int reg, int chain) const { return rsp + (reg * chains_ + chain) * vector_bytes(); }
   Place narrow_buffer(int index) const { return home(formula_.registers + index, 0); }
   int saved_offset(int index) const { return ((formula_.registers + 4) * chains_ + index) * vector_bytes(); }
-  int room_offset(int index) const { return saved_offset(accumulators_ + 2 + index * (chains_ + 1)); }
+  int room_offset(int index) const { return saved_offset(all_accumulators() + 2 + index * (chains_ + 1)); }
 
   /// Where an instruction finds or leaves a register's value, which `fetch` and `keep` bring from and to the frame.
   Vector value(int reg, int chain, int staging = 0) const {
@@ -282,6 +317,10 @@ class Generator : X86Vectors {
         rest = rest.subspan(step.store_step - 1);
         continue;
       }
+      if (step.op == kAddToTotal) {
+        emit_reduction(std::ranges::find(totals_, step.store) - totals_.begin(), step.operands[0], column, chains);
+        continue;
+      }
       if (const Segment* segment = folded_into_next(rest, column, chains)) {
         rest = rest.subspan(1);
         emit_with_memory(rest[0], step.result, *segment, column, chains);
@@ -292,7 +331,7 @@ class Generator : X86Vectors {
       }
       if (rest[0].store != Instruction::kNone) emit_store(rest[0], column, chains);
     }
-    if (formula_.reduces()) emit_reduction(column, chains);
+    if (formula_.reduces() && !is_woven()) emit_reduction(0, formula_.instructions.back().result, column, chains);
   }
 
   void emit_load(const Instruction& step, int64_t column, int chains) {
@@ -446,32 +485,46 @@ class Generator : X86Vectors {
       interleave(of_chain(row, chain), [&](int part) { return fetch(stores[part].operands[0], chain); });
   }
 
-  void emit_reduction(int64_t column, int chains) {
+  void emit_reduction(int total, int terms, int64_t column, int chains) {
     for (int chain = 0; chain < chains; ++chain, column += width()) {
-      accumulate(formula_.reduction, reduced_, accumulator(column / width() % accumulators_),
-                 fetch(formula_.instructions.back().result, chain), lanes_of(column, 0, formula_.length));
+      const int index = total * accumulators_ + column / width() % accumulators_;
+      accumulate(formula_.reduction, reduced_, fetch_accumulator(index), fetch(terms, chain),
+                 lanes_of(column, 0, formula_.length));
+      keep_accumulator(index);
     }
   }
 
   void clear_totals() {
-    for (int i = 0; i < accumulators_; ++i) clear(formula_.reduction, reduced_, accumulator(i));
+    for (int i = 0; i < all_accumulators(); ++i) {
+      clear(formula_.reduction, reduced_, accumulator(i));
+      keep_accumulator(i);
+    }
   }
 
   void finish_leaf() {
-    for (int half = accumulators_ / 2; half > 0; half /= 2) {
-      for (int i = 0; i < half; ++i)
-        accumulate(formula_.reduction, reduced_, accumulator(i), accumulator(i + half), all_lanes());
+    for (int first = 0; const uint16_t totals : totals_) {
+      for (int half = accumulators_ / 2; half > 0; half /= 2) {
+        for (int i = first; i < first + half; ++i) {
+          accumulate(formula_.reduction, reduced_, fetch_accumulator(i), fetch_accumulator(i + half, 1), all_lanes());
+          keep_accumulator(i);
+        }
+      }
+      fold(formula_.reduction, reduced_, fetch_accumulator(first));
+      mov(rax, argument(totals));
+      store({reduced_, rax + rsi}, accumulator(first), {0, 1});
+      first += accumulators_;
     }
-    fold(formula_.reduction, reduced_, accumulator(0));
-    store({reduced_, rsi}, accumulator(0), {0, 1});
     add(rsi, size_of(reduced_));
   }
 
   const Formula& formula_;
   const FarArguments& far_;
   const kernels::Loops& loops_;
+  const std::vector<uint16_t> totals_;
   const DType reduced_;
-  const int calls_, accumulators_, chains_, stride_;
+  const int calls_, accumulators_;  ///< Of each total.
+  const bool are_totals_held_;      ///< In registers. Otherwise they are in the frame.
+  const int chains_, stride_;
   std::vector<uint16_t> bypassing_;       ///< Those of `far_` that can.
   std::vector<int> physical_;             ///< For each of the formula's registers, the processor's for its first chain.
   std::map<int, Xbyak::Reg64> pointers_;  ///< By argument.

@@ -13,6 +13,13 @@ uint64_t count_blocks(const plan::Frame& frame) {
   return std::ranges::count(frame.tasks, plan::TaskKind::compute, &plan::Task::kind);
 }
 
+uint64_t count_pipelines(const plan::WorkerPlan& worker, const plan::Frame& frame) {
+  uint64_t count = 0;
+  for (const plan::Task& task : frame.tasks)
+    count += task.kind == plan::TaskKind::compute ? worker.tapes[task.target].pipelines.size() : 0;
+  return count;
+}
+
 struct Traffic {
   uint64_t values = 0;
   uint64_t bytes = 0;
@@ -131,7 +138,11 @@ LoopFigures loop_figures(const plan::Plan& plan, LoopId loop, std::span<const Fr
     figures.participants.push_back(participant_figures(part));
     for (const plan::BranchScopes& branch : part->branches) {
       if (parts.size() > 1) figures.halo_period = std::max(figures.halo_period, branch.period);
+      figures.forecasts_sums |= ForecastBranch::of(plan.graph[branch.node]).has_value();
     }
+    figures.pipelines = std::max(figures.pipelines, count_pipelines(plan.workers[part.rank], *part.frame));
+    for (const plan::Leap& leap : part->leaps.choices)
+      figures.longest_leap = std::max(figures.longest_leap, leap.rounds);
     figures.blocks += figures.participants.back().blocks;
     std::ranges::for_each(part->control.decisions_to, count_edge);
     if (part->control.progress_to) count_edge(*part->control.progress_to);

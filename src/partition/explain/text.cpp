@@ -200,6 +200,16 @@ std::string data_text(const LoopFigures& loop) {
                      size_text(loop.bytes_per_iteration), counted(loop.messages_per_iteration, "message"));
 }
 
+/// How the loop saves trips to memory.
+std::string passes_text(const LoopFigures& loop) {
+  std::string text;
+  if (loop.forecasts_sums) text += "  its second sums are forecast, so an iteration mostly waits for only one\n";
+  if (loop.pipelines > 0)
+    text += fmt::format("  {}, in which large loops share a pass over memory\n", counted(loop.pipelines, "pipeline"));
+  if (loop.longest_leap > 1) text += fmt::format("  up to {} iterations share a pass over memory\n", loop.longest_leap);
+  return text;
+}
+
 std::string loop_text(const LoopFigures& loop) {
   std::vector<Rank> ranks;
   std::map<std::string, std::vector<Rank>> by_nodes;
@@ -210,11 +220,13 @@ std::string loop_text(const LoopFigures& loop) {
   std::string text =
       fmt::format("\nLoop {}{}\n", in_quotes(loop.name), loop.parent ? " in " + in_quotes(*loop.parent) : "");
   if (ranks.size() == 1) {
-    return text + fmt::format("  on worker {} alone: {}, no messages\n", loop.leader, counted(loop.blocks, "block"));
+    return text + fmt::format("  on worker {} alone: {}, no messages\n", loop.leader, counted(loop.blocks, "block")) +
+           passes_text(loop);
   }
   text += fmt::format("  leader {}, window {}, participants {}\n", loop.leader, loop.window, ranks_text(ranks));
   text += fmt::format("  each iteration: {}, {}\n", counted(loop.blocks, "block"), data_text(loop));
   if (loop.halo_period > 1) text += fmt::format("  halos are deep, and go once in {} iterations\n", loop.halo_period);
+  text += passes_text(loop);
   text += fmt::format("  control: {}, of which {} may wait for data to ride on\n", counted(loop.control_edges, "edge"),
                       loop.control_edges_on_data);
   for (const auto& [nodes, holders] : by_nodes) text += fmt::format("    {:<38} on {}\n", nodes, ranks_text(holders));

@@ -17,13 +17,16 @@ namespace {
 constexpr double kLeastGain = 0.1;
 /// Where no trip to memory is saved, the added sums make the passes this many times as long.
 constexpr double kSlowdown = 1.4;
-/// Long reads against a short burst; the one pass's arithmetic against a short loop's; and all of a core's part in it
-/// where tiles have rims along two axes. The figures are in journal/forecast-sums.md.
-constexpr double kSlowdownOfAStream = 1.4, kSlowdownOfAChain = 3, kSlowdownInDepth = 1.5;
+/// Long reads against a short burst; and a core's part in the one pass, where tiles have rims along two axes. The
+/// figures are in journal/weaves.md.
+constexpr double kSlowdownOfAStream = 1.4, kSlowdownInDepth = 1.5;
 /// A large processor has several shared caches, of which a machine's speeds tell of one.
 constexpr double kFarBeyond = 5;
 /// Only every other iteration can be saved while arrays lag, so a cancel may wait this much longer.
 constexpr double kLongestLag = 2e8;
+/// A sum waits for whichever machine was held up since the last one. With each doubling of the machines that is this
+/// share of a pass later, up to a few of a host's time slices: see journal/where-the-time-goes.md.
+constexpr double kLateInADoubling = 0.1, kLongestDelay = 2e7;
 /// The new body has so many nodes for each of the old one's.
 constexpr double kGrowth = 4;
 
@@ -182,10 +185,9 @@ std::optional<double> Pricer::gain(const Survey& survey, Schedule& schedule, boo
 
   const double storing = time_of(head, parts.passed) + time_of(middle, parts.passed);
   double before = time_of(tail) + (head.fuses ? std::min(storing, time_of(head) + time_of(head + middle)) : storing);
-  // A few cores can't fill the bus, and in the one pass a core computes and waits for memory by turns.
+  // A few cores can't fill the bus, and then a core's arithmetic holds up its own reads.
   const auto one_pass = [&](const Pass& pass, double more_bytes) {
-    const double by_turns =
-        (parts.bytes_of(pass) + more_bytes) * byte_of_a_core + kSlowdownOfAChain * pass.nanoseconds / speed;
+    const double by_turns = (parts.bytes_of(pass) + more_bytes) * byte_of_a_core + pass.nanoseconds / speed;
     return std::max(time_of(pass, more_bytes), by_turns * (parts.has_depth ? kSlowdownInDepth : 1));
   };
   schedule.stores_fields = !saves_bytes || one_pass(whole, 2 * parts.passed) < one_pass(whole + head, 0);
@@ -204,7 +206,9 @@ std::optional<double> Pricer::gain(const Survey& survey, Schedule& schedule, boo
   double again = saves_bytes ? one_pass(redone, stored_again) : time_of(redone, stored_again);
   schedule.misses = expected_misses(survey, schedule);
 
-  const auto [sum, decided_sum] = waits_for_a_sum(state);
+  auto [sum, decided_sum] = waits_for_a_sum(state);
+  const double doublings = sum > 0 ? std::log2(target_.machine_count()) : 0;
+  for (double* wait : {&sum, &decided_sum}) *wait += kLateInADoubling * doublings * std::min(before / 2, kLongestDelay);
   before += 2 * sum;
   after += decided_sum + (schedule.guess_travels ? sum : 0);
   again += decided_sum;

@@ -113,6 +113,8 @@ BY_PROMISE = {
             "of_reader.before[axis] - shift": "-shift"}, unit=("tape_test", "Pipelines.RandomStencils*")),
         Mutant("pipeline_overwrites_what_rims_read", "tape/pipeline_draft.cpp", {
             "&draft_.loops[other] != &loop": "other == SIZE_MAX"}, unit=("tape_test", "Pipelines.RandomStencils*")),
+        Mutant("weave_runs_before_its_neighbours", "tape/weaves.cpp", {
+            "ring.last_writer >= group.first": "ring.last_writer > group.end"}, unit=("tape_test", "Weaves.*")),
         Mutant("leap_passes_the_exit", "runtime/frame_leaps.cpp", {
             "predicates.begin() + 1": "predicates.begin() + 2"}, "halos"),
         Mutant("stolen_tile_stays_free", "tape/tile_pool.cpp", {

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "partition/common/forecast_branches.h"
 #include "partition/common/structure.h"
+#include "partition/explain.h"
 #include "partition/partition.h"
 #include "partition/verify.h"
 #include "reference/interpreter.h"
@@ -121,8 +122,22 @@ TEST(Forecasts, PayBeyondTheCaches) {
   EXPECT_FALSE(forecasts(descent(1024, 1024), kWithSlowBus));
 }
 
-TEST(Forecasts, DoNotPayWhereACoreCannotFillTheBus) {
-  EXPECT_FALSE(forecasts(descent(4096, 4096), {.speeds = {{.core_bytes_a_ns = 60}}}));
+TEST(Forecasts, PayOnAFewCoresUnlessArithmeticTakesTheTime) {
+  Target target{.machines = {0, 0, 0, 0}, .speeds = {{.cores = 4}}, .team = 4};
+  EXPECT_TRUE(forecasts(descent(4096, 4096), target));
+  target.speeds[0].arithmetic = 0.05;
+  EXPECT_FALSE(forecasts(descent(4096, 4096), target));
+}
+
+TEST(Forecasts, MakeOnePassOnEachOfManySmallMachines) {
+  Target target = distant_machines(16);
+  target.speeds.assign(16, {.cores = 4});
+  target.machines.clear();
+  for (uint32_t worker = 0; worker < 64; ++worker) target.machines.push_back(worker / 4);
+  target.team = 4;
+  const plan::Plan plan = partition(descent(16384, 16384), target);
+  EXPECT_TRUE(explain(plan).loops[0].forecasts_sums);
+  EXPECT_THAT(explain_text(plan), ::testing::HasSubstr("3 pipelines"));
 }
 
 TEST(Forecasts, PayOnManyCoresWhateverABurstShows) {

@@ -8,6 +8,7 @@
 #include "graph/builder.h"
 #include "sim/seeded_team.h"
 #include "tape/listing.h"
+#include "tape/pipeline_program.h"
 #include "unit/tape/random_block.h"
 #include "unit/tape/unfused.h"
 
@@ -228,15 +229,20 @@ TEST(Pipelines, APlacementsLoopStoresItsOtherResults) {
   expect_values_on_any_engine(graph, s.block, tape, 1);
 }
 
-TEST(Pipelines, TwoProductsAndTheirSumsAreOnePassThatStoresOnlyResults) {
-  const Type grid{DType::float64, {2048, 16384}};
-  Stencils s;
+/// The one pass of conjugate gradient.
+void add_two_products(Stencils& s, const Type& grid, Op reduction = Op::sum) {
   const NodeId x = s.input(grid), r = s.input(grid), p = s.input(grid), step = s.input({grid.dtype, {}});
   const auto moved = [&](NodeId from, NodeId along) { return s.op(Op::add, {from, s.op(Op::mul, {step, along})}); };
   const NodeId new_r = moved(r, s.around(p)), new_x = moved(x, p), new_p = moved(new_r, p), q = s.around(new_p);
   s.block.outputs = {new_x, new_r, new_p};
   for (const auto& [a, b] : {std::pair(new_r, new_r), {new_p, q}, {new_r, q}, {q, q}})
-    s.block.outputs.push_back(s.reduced(Op::sum, s.op(Op::mul, {a, b})));
+    s.block.outputs.push_back(s.reduced(reduction, s.op(Op::mul, {a, b})));
+}
+
+TEST(Pipelines, TwoProductsAndTheirSumsAreOnePassThatStoresOnlyResults) {
+  const Type grid{DType::float64, {2048, 16384}};
+  Stencils s;
+  add_two_products(s, grid);
   const Tape tape = lower(s.finish(), s.block, {.members = 32, .far_bytes = 16 << 20});
 
   ASSERT_EQ(tape.pipelines.size(), 1);
@@ -244,6 +250,56 @@ TEST(Pipelines, TwoProductsAndTheirSumsAreOnePassThatStoresOnlyResults) {
   EXPECT_GE(tape.pipelines[0].tiles(), 64);
   // Others read the rims of the old r and p.
   EXPECT_THAT(std::span(tape.overwrites).first(3), ::testing::ElementsAre(0, std::nullopt, std::nullopt));
+}
+
+/// Of the rows that the first tile's jobs do, the share that is done by woven ones.
+double woven_share(const Pipeline& pipeline, kernels::Isa isa) {
+  int64_t number = 0;
+  std::vector<char> memory(std::ranges::max(pipeline.arrays, {}, &Pipeline::Array::bytes).bytes + pipeline.ring_bytes);
+  std::vector<char*> arguments(pipeline.arrays.size(), memory.data());
+  arguments[0] = reinterpret_cast<char*>(&number);
+  size_t of_a_step = 0;
+  for (const Pipeline::Step& step : pipeline.steps) of_a_step = std::max(of_a_step, step.arguments.size());
+  double woven = 0, all = 0;
+  for (const auto& job : PipelineProgram(pipeline, isa, true, 0).prepare(arguments.data(), memory.data()).jobs) {
+    const auto work = static_cast<double>((job.end - job.begin) * job.rows * job.pointers);
+    all += work;
+    woven += job.pointers > of_a_step ? work : 0;
+  }
+  return woven / all;
+}
+
+TEST(Weaves, TwoProductsAndTheirSumsAreOneLoopWithTheKernelsBits) {
+  for (int seed = 0; const Shape& shape : {Shape{40, 2100}, {24, 30, 77}}) {
+    for (const auto& [dtype, reduction] :
+         {std::pair(DType::float64, Op::sum), {DType::float32, Op::sum}, {DType::float64, Op::max}}) {
+      SCOPED_TRACE(++seed);
+      Stencils s;
+      add_two_products(s, {dtype, shape}, reduction);
+      const Graph graph = s.finish();
+      for (const int64_t ring_bytes : {20'000, 1 << 24}) {
+        const Tape tape =
+            lower_in_pipelines(Listing(graph, s.block), {.far_bytes = 1, .ring_bytes = ring_bytes}).value();
+        expect_values_on_any_engine(graph, s.block, tape, seed);
+        for (const kernels::Isa isa : kernels::supported_isas()) {
+          if (isa == kernels::Isa::baseline || tape.pipelines[0].tiles() > 1) continue;
+          EXPECT_GT(woven_share(tape.pipelines[0], isa), 0.5);
+        }
+      }
+    }
+  }
+}
+
+TEST(Weaves, EndWhereAStepNeedsItsNeighboursLatestResults) {
+  for (const bool has_corners : {false, true}) {
+    Stencils s;
+    const NodeId x = s.around(s.input({DType::float64, {40, 600}})), below = s.shifted(x, 0, 1);
+    s.block.outputs = {s.op(Op::add, {s.shifted(x, 0, -1), has_corners ? s.shifted(below, 1, 1) : below})};
+    const Graph graph = s.finish();
+    const Tape tape = lower_in_pipelines(Listing(graph, s.block), {.far_bytes = 1, .ring_bytes = 20'000}).value();
+    EXPECT_EQ(Weaver(tape.pipelines[0]).groups().size(), has_corners ? 0 : 1);
+    expect_values_on_any_engine(graph, s.block, tape, 1);
+  }
 }
 
 TEST(Pipelines, RimsAreNotRepeatedWhereArithmeticTakesTheTime) {

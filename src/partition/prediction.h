@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "partition/target.h"
 #include "plan/plan.h"
@@ -42,13 +43,16 @@ struct Prediction {
   double in_tiles = 0;  ///< And how much goes to whichever member is free. Only the compiler knows this.
   /// How much of `loading` and of `set_up` is a wait for the few storage nodes, which users' own files would avoid.
   double queueing_to_load = 0, queueing_to_store = 0;
+  /// By rank: its computing for each `iteration`, on cores that are all alike. Only the ratios mean much.
+  std::vector<float> work_by_rank;
+  bool is_work_sure = false;  ///< Those ratios depend on no data, nor on guesses at trip counts.
 
   double total() const { return set_up + loading + executing; }
   void serialize(auto& archive) {
     archive(loop, iteration, limit, set_up, executing, busiest, work, hops, workers, memory_bytes);
   }
   void serialize_unstored(auto& archive) {
-    archive(loading, queueing_to_load, queueing_to_store, divides_arrays, ranks, unshared);
+    archive(loading, queueing_to_load, queueing_to_store, divides_arrays, ranks, unshared, work_by_rank, is_work_sure);
   }
 };
 

@@ -24,6 +24,7 @@ using plan::TaskKind;
 
 /// The costs are those of short, well-fused blocks. This is the median for whole solvers: journal/getting-there.md.
 constexpr double kSlowdownOfLongBlocks = 1.5, kLongBlock = 5e5;
+constexpr double kPlainByte = 0.1;
 constexpr double kPackingAValue = 20;
 constexpr double kReadingAPost = 50;
 /// Control rides on data, or covers several iterations at once: between machines, a whole window.
@@ -56,6 +57,12 @@ std::optional<plan::ScopeId> forecast_arm_around(const Graph& graph, const plan:
   const auto outer = std::ranges::find(frame.branches, graph.regions[region].owner, &plan::BranchScopes::node);
   if (outer == frame.branches.end()) return std::nullopt;
   return outer->arms[branch_at(graph, outer->node).arms[1] == region ? 1 : 0];
+}
+
+bool is_users_arm(const Graph& graph, const plan::Frame& frame, plan::ScopeId scope) {
+  return std::ranges::any_of(frame.branches, [&](const plan::BranchScopes& branch) {
+    return std::ranges::count(branch.arms, scope) > 0 && branch.period <= 1 && !ForecastBranch::of(graph[branch.node]);
+  });
 }
 
 class FrameModel {
@@ -253,6 +260,9 @@ class FrameModel {
     const double duration = often * (at_best * slowdown + meetings * meeting_of(cost.hands));
     Load& load = time_.loads[hardware_.core_of(rank)];
     load.work += often * alone;
+    const double plain = often * std::hypot(starting + cost.longest.nanoseconds, cost.longest.bytes * kPlainByte);
+    load.plain += plain;
+    load.in_arms += is_users_arm(plan_.graph, *members_[rank].frame, task.scope) ? plain : 0;
     load.unshared += often * (at_best * slowdown - alone / hardware_.team_of(rank));
     load.in_tiles +=
         often * slowdown * std::hypot(cost.in_tiles.nanoseconds / speed, cost.in_tiles.bytes * byte_times_[rank]);

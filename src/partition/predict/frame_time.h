@@ -18,6 +18,8 @@ struct Load {
   double work = 0;         ///< What `computing` would be with no team.
   double unshared = 0;     ///< What of `computing` a finer division might save.
   double in_tiles = 0;     ///< What of `computing` goes to whichever member is free.
+  double plain = 0;        ///< `computing`, on a typical core with no cache.
+  double in_arms = 0;      ///< What of that lies in a user's branches.
 
   double computing() const { return arithmetic + memory; }
   double total() const { return computing() + messages + inner_loops; }

@@ -97,6 +97,35 @@ uint32_t busy_workers(const plan::Plan& plan, const Target& target, const std::v
   return std::max(busy, 1U);
 }
 
+/// `iterations` are by frame, over the whole run.
+void predict_work_by_rank(const plan::Plan& plan, const Hardware& hardware, const std::vector<FrameTime>& times,
+                          const std::vector<double>& iterations, plan::FrameId main, Prediction& prediction) {
+  constexpr double kMostUnsure = 0.25;
+  const auto load = [&](size_t frame, Rank rank) { return times[frame].loads[hardware.core_of(rank)]; };
+  const auto of_all = [&](size_t frame) {
+    double work = 0;
+    for (Rank rank = 0; rank < hardware.workers(); ++rank) work += load(frame, rank).plain;
+    return work;
+  };
+  if (main == plan::kRootFrame || !(of_all(main) > 0)) return;
+  std::vector<double> work(hardware.workers()), unsure(work.size());
+  for (size_t frame = 0; frame < times.size(); ++frame) {
+    if (frame == plan::kRootFrame || times[frame].loads.empty()) continue;
+    const double often = iterations[frame] / iterations[main], scale = of_all(frame) / of_all(main);
+    for (Rank rank = 0; rank < work.size(); ++rank) {
+      const Load own = load(frame, rank);
+      work[rank] += often * own.plain;
+      // Trip counts don't matter for a loop that is divided as the main one is.
+      unsure[rank] += std::max(1.0, often) * std::max(own.in_arms, own.plain - scale * load(main, rank).plain);
+    }
+  }
+  for (const double time : work) prediction.work_by_rank.push_back(static_cast<float>(kSecondsANanosecond * time));
+  const auto exchanges = [](const plan::WorkerPlan& worker) { return !worker.circles.empty(); };
+  const size_t taking_part = plan.loops[plan::loop_of(main)].participants.size();
+  prediction.is_work_sure = std::ranges::max(unsure) <= kMostUnsure * std::ranges::max(work) &&
+                            2 * taking_part > work.size() && std::ranges::none_of(plan.workers, exchanges);
+}
+
 }  // namespace
 
 std::string_view name_of(Limit limit) {
@@ -168,6 +197,7 @@ Prediction predict(const plan::Plan& plan, const Target& workers) {
   if (heaviest != plan::kRootFrame) prediction.loop = plan.graph.loops[plan::loop_of(heaviest)].name;
   prediction.iteration = kSecondsANanosecond * period;
   prediction.limit = find_limit(times[heaviest], period, hardware);
+  predict_work_by_rank(plan, hardware, times, iterations, heaviest, prediction);
   return prediction;
 }
 

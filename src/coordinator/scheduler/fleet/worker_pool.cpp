@@ -306,6 +306,7 @@ bool WorkerPool::is_unsettled(Instant now) const {
 
 bool WorkerPool::tick(Instant now) {
   has_had_several_machines_ |= machines_.size() > 1;
+  for (auto& [name, machine] : machines_) machine.lag.fade(now);
   std::erase_if(holders_, [](const auto& entry) { return entry.second->copies.empty(); });
   for (auto& [run, holders] : holders_by_run_) {
     std::erase_if(holders, [run = run](const auto& entry) {

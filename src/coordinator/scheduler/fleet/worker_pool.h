@@ -11,6 +11,7 @@
 
 #include "coordinator/policy.h"
 #include "coordinator/scheduler/fleet/evidence.h"
+#include "coordinator/scheduler/fleet/lag.h"
 #include "coordinator/scheduler/fleet/silent_channel.h"
 #include "coordinator/scheduler/fleet/speeds.h"
 #include "coordinator/scheduler/records/calls.h"
@@ -99,6 +100,7 @@ struct Machine {
   Instant swamped_until;         ///< By what its workers last said. Until then, dials that fail prove nothing.
   Instant crowded_until;         ///< And until then, a silence may be a queue's.
   Instant spared_until;          ///< The other end of a lossy link has lately been blamed, by a guess.
+  Lag lag;
 
   bool holds_a_teams_copy() const;
   /// What that worker's process held of that attempt, or of any, is free. Returns whether there was something.

@@ -37,6 +37,7 @@ struct Want {
   bool is_hasty = false;    ///< A plan that has yet to be compiled needn't be tuned.
   bool is_hurried = false;  ///< It has waited for the compiler, and would rather have a compiled plan that is worse.
   Settling settling = Settling::never;
+  bool heeds_lags = false;  ///< It can wait for a plan that is cut to them.
   /// If it waits for cores that others have claimed. Each candidate has its own share.
   std::optional<CoreNeed> cores;
 };
@@ -47,6 +48,7 @@ struct Compile {
   /// They are likely to have the room. Without any, the plan only shows whether its shape fits somewhere.
   std::vector<Worker*> workers;
   const partition::Prediction* expected = nullptr;  ///< In the `Want`'s forecast, if that has a placement like it.
+  std::optional<double> to_beat;                    ///< If it is cut to lags: see `Planner::gains_by`.
 };
 
 struct Shortfall {
@@ -65,7 +67,7 @@ using Choice = std::variant<Lineup, Compile, Shortfall>;
 /// The first of these that the run wants and that fits:
 ///
 /// 1. what it is `keeping`, whose workers may have yet to free its last attempt's memory;
-/// 2. the best of its forecast, if that is compiled;
+/// 2. the best of its forecast, if that is compiled, or one that is cut to its machines' lags;
 /// 3. if it `is_hurried`, another compiled plan of half its width or more, or its own under strain;
 /// 4. the best, to be compiled;
 /// 5. what it is `settling` for.

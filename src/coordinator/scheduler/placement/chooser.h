@@ -40,6 +40,10 @@ class Chooser {
   Workers fewer_than(const Demand& best) const;
   partition::Target target_on(const Workers& workers) const;
 
+  // These are in chooser_lags.cpp. `even` is the plan that the workers would have otherwise, if that is compiled.
+  std::optional<Choice> cut_to_lags(const Offer& offer, const Workers& workers, const PlanPtr& even) const;
+  bool repays_own_cuts(const Offer& offer, const PlanPtr& even, double gain) const;
+
   // These are in chooser_shapes.cpp.
   Choice any_shape(const Shortfall& of_best) const;
   Shapes search_shapes(size_t most_workers, Counting counting) const;

@@ -1,6 +1,7 @@
 // Which of its forecast's candidates a run should have, and on which workers.
 #include <algorithm>
 
+#include "coordinator/scheduler/placement/balance.h"
 #include "coordinator/scheduler/placement/chooser.h"
 
 namespace loomsplit::coordinator {
@@ -69,7 +70,9 @@ Choice Chooser::best() const {
     return Shortfall{Shortfall::Of::room, demand};
   }
   partition::Target target = target_on(workers);
-  if (const PlanPtr plan = context_.plans.find_plan(planner_.source, target)) {
+  const PlanPtr plan = context_.plans.find_plan(planner_.source, target);
+  if (std::optional<Choice> uneven = cut_to_lags(offer, workers, plan)) return *std::move(uneven);
+  if (plan) {
     Lineup lineup{plan, teams_as_planned(*plan, workers)};
     if (has_room(lineup, record_.id, placement_)) return lineup;
   } else if (const Needs* tried = planner_.tried(target); want_.has_workers && tried && tried->ranks.empty()) {
@@ -102,6 +105,8 @@ double Chooser::seconds_with(const Offer& offer, uint32_t machines, size_t crowd
   if (const auto timed = others > 0 ? planner_.timed_seconds(time, width, machines) : std::nullopt)
     correction = time.executing > 0 ? *timed / time.executing : correction;
   if (width > placement_.quick()) correction *= placement_.slowdown();
+  if (placement_.has_lags() && machines > 1)
+    correction *= 1 + busy_share(time) * (width / capacity_of(placement_.quickest(width)) - 1);
   if (others > 1) correction *= crowding_of_caches(*want_.forecast, width);
 
   // A second of all cores delays the whole company, and those who come before the cluster is next idle.

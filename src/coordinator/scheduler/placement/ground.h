@@ -23,15 +23,17 @@ class Ground {
 
   const RosterPtr roster;
   const ProcessMark mark = mark_of(roster->workers);
-  std::vector<Workers> machines;  ///< The quickest first, and so are `workers`.
+  std::vector<Workers> machines;  ///< The quickest first, with their lags, and so are `workers`.
   Workers workers;
   uint64_t total_bytes = 0, least_bytes = UINT64_MAX, most_bytes = 0;  ///< Of the workers' memory.
   size_t quick = 0;
   size_t cores = 0;  ///< That the workers can keep busy.
   double slowdown = 1;
+  bool has_lags = false;
 
  private:
   WorkerPool& pool_;
+  std::vector<const Workers*> by_speed_;  ///< Lags change too often for a target to go by them.
   std::map<uint64_t, std::shared_ptr<const partition::Target>> targets_;
 };
 

@@ -45,7 +45,7 @@ class Scale {
   size_t load(const Worker* worker) const { return worker->load() - (is_own(worker) ? 1 : 0); }
   /// A machine that is three times slower is like one with two more runs.
   size_t burden(const Worker* worker) const {
-    return load(worker) + static_cast<size_t>(std::ceil(worker->slowdown - 1));
+    return load(worker) + static_cast<size_t>(std::ceil(worker->slowdown - 1)) + is_slow(worker);
   }
   /// The same of its machine's average worker.
   double mean_burden(const Worker* worker) {
@@ -53,10 +53,11 @@ class Scale {
     if (apart_from_ && std::exchange(latest_, &machine) != &machine)
       own_in_latest_ = std::ranges::count_if(machine.workers, std::bind_front(&Scale::is_own, this));
     return static_cast<double>(machine.assignments - own_in_latest_) / static_cast<double>(machine.workers.size()) +
-           worker->slowdown - 1;
+           worker->slowdown - 1 + static_cast<double>(is_slow(worker));
   }
 
  private:
+  static size_t is_slow(const Worker* worker) { return worker->machine->lag.sits_out() ? 1 : 0; }
   bool is_own(const Worker* worker) const { return apart_from_ && worker->assignments.contains(*apart_from_); }
 
   std::optional<RunId> apart_from_;
@@ -245,8 +246,11 @@ std::optional<std::vector<RunId>> Placement::in_the_way(const Worker& worker, ui
 }
 
 bool Placement::are_as_good_as_any(const Workers& workers, uint32_t machines, size_t crowd) const {
+  constexpr double kClearlySlower = 1.5;
   std::set<std::string_view> names;
   for (const Worker* worker : workers) {
+    if (kClearlySlower * worker->machine->lag.pace() < quickest(workers.size()).back()->machine->lag.pace())
+      return false;
     if (worker->slowdown > 1 || worker->load() > crowd || !ground_->roster->contains(worker)) return false;
     names.insert(worker->hello.machine);
   }

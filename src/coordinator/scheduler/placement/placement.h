@@ -41,6 +41,11 @@ class Placement {
   /// Those that no run has found slow, and how slow the worst of the others is.
   size_t quick() const { return ground_->quick; }
   double slowdown() const { return ground_->slowdown; }
+  bool has_lags() const { return ground_->has_lags; }
+  /// The first so many workers of `machines`.
+  std::span<Worker* const> quickest(size_t width) const {
+    return std::span(ground_->workers).first(std::min(width, usable()));
+  }
   std::vector<Worker*> largest_first(uint64_t least_memory = 0) const { return ground_->largest_first(least_memory); }
   uint64_t most_memory() const { return ground_->most_bytes; }
   uint64_t total_memory() const { return ground_->total_bytes; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/scheduler/checkpoints/copies.h"
+#include "coordinator/scheduler/placement/balance.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -141,6 +142,11 @@ bool Planner::leaves_room_for_copies(uint64_t planned_bytes) const {
            const uint64_t held = bytes_of_copies(*entry.second, run_);
            return held == 0 || planned_bytes + held <= entry.second->hello.memory_bytes;
          });
+}
+
+bool Planner::gains_by(const Lineup& lineup, double to_beat, const Placement& placement) const {
+  return iteration_on(context_.pool, lineup) < to_beat && will_have_room(lineup, run_, placement) &&
+         leaves_room_for_copies(lineup.plan->most_memory_bytes());
 }
 
 double Planner::correction(const partition::Prediction& predicted, uint32_t workers, uint32_t machines) const {

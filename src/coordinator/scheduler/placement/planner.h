@@ -8,6 +8,8 @@ namespace loomsplit::coordinator {
 /// An attempt gets at least this long before it is moved or set aside.
 constexpr Duration kShortestStint = std::chrono::seconds(3);
 constexpr double kRestartSeconds = 0.5;
+/// A run whose trips are a guess is taken to last so long, and beyond that for twice its age.
+constexpr double kLeastLikelySeconds = 15;
 
 /// How many times longer it takes on workers that have so many other runs.
 double crowding(const partition::Prediction& prediction, size_t sharers);
@@ -69,6 +71,8 @@ class Planner {
   }
   /// Whether a plan that needs so much on each worker would let them keep the run's quick checkpoints.
   bool leaves_room_for_copies(uint64_t planned_bytes) const;
+  /// Whether a lineup that is cut to lags fits, and has a shorter iteration than that. Pieces can't be cut anywhere.
+  bool gains_by(const Lineup& lineup, double to_beat, const Placement& placement) const;
   /// What to multiply that placement's predicted time by.
   double correction(const partition::Prediction& predicted, uint32_t workers, uint32_t machines) const;
   /// What that placement should take, by the graph's latest runs if there are any.
@@ -86,9 +90,18 @@ class Planner {
     bool is_makeshift = false;  ///< The run should move as soon as a proper one is compiled, if that pays.
   };
 
+  /// Of its plans that are cut to lags.
+  struct Recuts {
+    bool is_futile = false;  ///< The one that it would have started with gained nothing.
+    uint32_t attempt = 0;    ///< The last that ended for one, and its iteration then.
+    double iteration = 0;
+    uint32_t vain = 0;  ///< In a row, before that.
+  };
+
   const Source source;
   const Holdings::Key holdings_key;
   LastPlan last_plan;
+  Recuts recuts;
   Comeback comeback;
   std::set<uint32_t> forced_moves;  ///< The attempts that ended for workers that left, or came back.
   uint32_t maps_cut_short = 0;

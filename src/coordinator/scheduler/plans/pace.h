@@ -19,7 +19,8 @@ struct Reading {
   uint64_t iterations = 0;  ///< Of the loop with the most work.
   double elapsed = 0;       ///< By the clock of that loop's leader.
   std::vector<protocol::Effort> efforts;
-  uint64_t all_iterations = 0;  ///< Of every loop.
+  uint64_t all_iterations = 0;               ///< Of every loop.
+  std::vector<uint64_t> iterations_by_rank;  ///< Of the loop with the most work.
 };
 
 /// What happened between two readings.

@@ -585,11 +585,15 @@ Shared<RunProfile> Attempt::profile() const {
 Reading Attempt::reading() const {
   Reading reading;
   for (const Member& member : members_) reading.efforts.push_back(member.effort.total());
+  reading.iterations_by_rank.resize(members_.size());
   for (size_t rank = 0; rank < members_.size(); ++rank) {
     for (const runtime::LoopStats& stats : members_[rank].stats->loops) {
-      if (stats.loop >= plan_->saved_loops() || plan_->loops[stats.loop].leader != rank) continue;
+      if (stats.loop >= plan_->saved_loops()) continue;
+      const bool is_main = plan_->names.loops[stats.loop] == plan_->placement.chosen.prediction.loop;
+      if (is_main) reading.iterations_by_rank[rank] += stats.iterations;
+      if (plan_->loops[stats.loop].leader != rank) continue;
       reading.all_iterations += stats.iterations;
-      if (plan_->names.loops[stats.loop] != plan_->placement.chosen.prediction.loop) continue;
+      if (!is_main) continue;
       reading.iterations += stats.iterations;
       reading.elapsed = members_[rank].effort.total().elapsed;
     }

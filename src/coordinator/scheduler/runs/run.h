@@ -319,6 +319,7 @@ class Run {
   bool fetch_forecast(const Placement& placement);
   Try try_any_shape(Want want, const Demand& best, const Placement& placement, const Terms& terms);
   Try take(Choice choice, Want want, const Placement& placement, const Terms& terms);
+  bool gains_by_cuts(const Result<PlanPtr>& result, double to_beat);
   bool is_held_up_by_compiler() const;
   bool restart_in_a_hurry(const Placement& placement);
   void start_with(const Lineup& lineup, SlotClass slot_class, const Placement& placement);
@@ -364,6 +365,7 @@ class Run {
   // These are in run_stops.cpp and run_drains.cpp.
   /// What the last move took, and the work that the next would have done twice.
   Duration cost_of_moving() const { return time_to_secure_ + unavoidable_redo_; }
+  bool move_for_lags(const Placement& placement);
   void move(phase::Stop::Purpose purpose, std::string reason);
   void leave(const protocol::WorkerId& worker, const std::string& cause);
   void heed_notice();
@@ -384,7 +386,7 @@ class Run {
   void stop_at_checkpoint();
   void finish_stop();
   void let_go();
-  void record_move(bool set_aside, const std::string& reason);
+  void record_move(bool set_aside, const std::string& reason, bool has_checkpoint = true);
   Level level_to_leave() const;
   Asker asker_of_stop() const;
 

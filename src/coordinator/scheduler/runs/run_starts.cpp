@@ -59,6 +59,7 @@ Want Run::want_to_start(const Placement& placement, const Terms& terms) const {
     want.most_workers = spare;
     want.preferred_most = *context_.limits_of(record().user).max_workers;
     want.slot_class = SlotClass::normal;
+    want.heeds_lags = true;
     // Behind a long queue, everyone's share is less than a run.
     const bool has_a_share = context_.queue.size() <= 2 * context_.slots.claimants();
     if (placement.heeds_claims())
@@ -173,7 +174,10 @@ Try Run::take(Choice choice, Want want, const Placement& placement, const Terms&
   if (const auto* compile = std::get_if<Compile>(&choice)) {
     book(compile->workers, want.slot_class, placement);
     if (compile->expected != nullptr) claim_cores(*compile->expected, compile->target.machine_count());
-    const auto use = [this](const Result<PlanPtr>& result) {
+    if (compile->to_beat)
+      context_.host.note(fmt::format("run {} is cut for {}", id_, describe_lags(compile->workers, placement)));
+    const auto use = [this, to_beat = compile->to_beat](const Result<PlanPtr>& result) {
+      if (to_beat && !gains_by_cuts(result, *to_beat)) return wait_again();
       if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
       use_plan(std::get<PlanPtr>(result), teams_as_planned(*std::get<PlanPtr>(result), crew()));
     };
@@ -187,6 +191,15 @@ Try Run::take(Choice choice, Want want, const Placement& placement, const Terms&
     claim.since += std::min(from_seconds(record().seconds.execute), kLongestTurn);
   }
   return {Lack::room, placement.shortage(claim.demand, usual), claim};
+}
+
+bool Run::gains_by_cuts(const Result<PlanPtr>& result, double to_beat) {
+  const auto* plan = std::get_if<PlanPtr>(&result);
+  const Placement usable(context_.pool, workers_to_start_on(), context_.policy);
+  if (plan && planner_->gains_by({*plan, teams_as_planned(**plan, crew())}, to_beat, usable)) return true;
+  context_.host.note(fmt::format("run {} keeps even pieces, since others would gain nothing or not fit", id_));
+  planner_->recuts.is_futile = true;
+  return false;
 }
 
 /// For a queued run that lacks room. It shares the cores of users who hold more than its own would, and those of sweeps

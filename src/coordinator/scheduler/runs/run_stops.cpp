@@ -78,8 +78,36 @@ Tenure Run::tenure() const {
   return tenure;
 }
 
+bool Run::move_for_lags(const Placement& placement) {
+  const auto* executing = in<phase::Executing>();
+  const std::optional<Duration> age = attempt().age();
+  if (executing == nullptr || !executing->stint->knows_lags() || !age || context_.now() < executing->stays_until ||
+      may_hear_of_old_checkpoint() || std::ranges::any_of(crew(), &Worker::is_leaving))
+    return false;
+  // That is on the quickest link, with no other in use.
+  const double crowding = std::sqrt(attempt().plan().target.machine_count() / double{kFewestMachinesCompared});
+  const double carrying = crowding * to_seconds(checkpoints_->time_to_carry());
+  const RunDetail& detail = detail_->get();
+  Stint::Fares fares{std::max(to_seconds(*age), record().to_redo)};
+  if (!detail.checkpoints.empty() || !detail.quick_checkpoints.empty())
+    fares = {checkpoints_->work_at_risk(*age, attempt().loops_under_way()).any, carrying / 2};
+  if (tenure().may_move) fares.moving = to_seconds(cost_of_moving()) + carrying;
+  const std::optional<Stint::Recut> recut = executing->stint->better_cuts(placement, fares);
+  if (!recut) return false;
+  planner_->comeback.reserve(recut->to.lineup);
+  planner_->forced_moves.erase(record().attempts);
+  if (recut->way == Stint::Way::at_once) {
+    record_move(/*set_aside=*/false, recut->to.reason, /*has_checkpoint=*/false);
+  } else {
+    move(Purpose::move, recut->to.reason);
+  }
+  return true;
+}
+
 bool Run::move_if_better(const Placement& placement) {
   const InHand in_hand(context_.host, id_);
+  if (move_for_lags(placement)) return true;
+  if (!in<phase::Working>()->stint->is_due()) return false;
   if (checkpoints_->is_on() ? !tenure().may_move : std::ranges::any_of(crew(), &Worker::is_leaving)) return false;
   const std::optional cost = cost_of_moving() + checkpoints_->time_to_carry();
   Stint& stint = *in<phase::Working>()->stint;
@@ -239,7 +267,7 @@ void Run::let_go() {
   if (detail_) checkpoints_->tick();
 }
 
-void Run::record_move(bool set_aside, const std::string& reason) {
+void Run::record_move(bool set_aside, const std::string& reason, bool has_checkpoint) {
   RunRecord& record = context_.registry.edit(id_);
   if (!planner_->forced_moves.contains(record.attempts)) {
     // It wants another plan, unless spare workers can stand in for slow ones.
@@ -250,7 +278,8 @@ void Run::record_move(bool set_aside, const std::string& reason) {
       planner_->comeback.forget_full();
   }
   add_latest(record.moves, {record.attempts, set_aside, reason, context_.host.date()});
-  context_.host.note(fmt::format("run {} attempt {} ended at a checkpoint: {}", id_, record.attempts, reason));
+  context_.host.note(fmt::format("run {} attempt {} ended{}: {}", id_, record.attempts,
+                                 has_checkpoint ? " at a checkpoint" : "", reason));
   wait_again();
   detail_->save();
 }

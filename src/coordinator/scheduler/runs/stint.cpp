@@ -52,7 +52,9 @@ bool Stint::is_on_grey_machine() const {
 double Stint::learn(const Lap& lap) {
   planner_.width_when_slowed = is_on_grey_machine() ? crew_.size() : 0;
   // A slow machine computes nearly all the time, which would make any placement with larger shares look as slow.
-  Lap of_others = lap;
+  Lap of_others = is_on_grey_machine() ? lap : lags_.without_lags(lap);
+  const double lagging = lap.iteration / of_others.iteration;
+  least_lagging_ = std::min(least_lagging_, lagging);
   for (size_t rank = 0; rank < heads_.size(); ++rank) {
     if (heads_[rank]->slowdown > 1) of_others.computing[rank] = 0;
   }
@@ -60,11 +62,17 @@ double Stint::learn(const Lap& lap) {
   const std::pair key(record().user, planner_.source.graph.chunks);
   context_.experience.erase(key);
   context_.experience.insert(key, std::make_shared<Corrections>(planner_.corrections), 1 + key.second.size());
-  return slowed;
+  return slowed * lagging / least_lagging_;
 }
 
 bool Stint::measure() {
   Reading reading = attempt_.reading();
+  const bool lags = watch_lags(reading);
+  is_due_ = take_lap(std::move(reading));
+  return is_due_ || lags;
+}
+
+bool Stint::take_lap(Reading reading) {
   if (reading.all_iterations > iterations_) {
     iteration_ = (age() - counted_) / static_cast<int64_t>(reading.all_iterations - iterations_);
     iterations_ = reading.all_iterations;
@@ -127,6 +135,13 @@ std::optional<Stint::Offer> Stint::offer_of(const Choice& choice, const Placemen
     offer.sharers = std::max(offer.sharers, is_slowed ? placement.staying_beside(record().id, *worker)
                                                       : worker->load() - worker->assignments.count(record().id));
     offer.slowdown = std::max(offer.slowdown, worker->slowdown);
+  }
+  if (placement.has_lags() && offer.machines > 1) {
+    const auto lag = [](const Worker* worker) { return worker->machine->lag.times(); };
+    const double there = lineup ? iteration_on(context_.pool, *lineup)
+                                : iteration_with(offer.predicted, lag(std::ranges::max(compile->workers, {}, lag)));
+    const double here = iteration_on(context_.pool, {attempt_.shared_plan(), teams_});
+    offer.lagging = std::max(1.0, there / offer.predicted.iteration * chosen().prediction.iteration / here);
   }
   // It may have got the width that it chose after it had begun to look for fewer workers.
   const bool has_chosen = planner_.chose_its_width() || attempt_.plan().target.use_every_worker;
@@ -250,7 +265,7 @@ std::string Stint::reason_to_move(const Offer& offer, std::optional<Duration> co
     return moves ? "it restarted with a makeshift plan, and a better one is ready" : "";
   }
 
-  const double gain = 1 - time_ratio(offer);
+  const double gain = 1 - time_ratio(offer) * offer.lagging;
   // Nobody knows how long it will go on. The best guess is as long again.
   const double seconds = seconds_to_move(predicted, cost.value());
   const double least_gain = planner_.width_when_slowed > 0 && offer.slowdown == 1 ? kLeastGainFromLeaving : kLeastGain;

@@ -4,6 +4,7 @@
 
 #include "coordinator/scheduler/placement/planner.h"
 #include "coordinator/scheduler/runs/attempt.h"
+#include "coordinator/scheduler/runs/lag_watch.h"
 #include "coordinator/scheduler/runs/stragglers.h"
 
 namespace loomsplit::coordinator {
@@ -27,6 +28,8 @@ class Stint {
 
   /// Takes in what the workers have said, and notes a machine that holds them up. Returns whether to weigh a move.
   bool measure();
+  /// Whether that was for more than its machines' lags.
+  bool is_due() const { return is_due_; }
   void forget_lap() { timer_ = {}; }
   struct Destination {
     Lineup lineup;
@@ -38,7 +41,27 @@ class Stint {
   std::optional<Lineup> way_back(const Placement& placement, Duration cost) const;
   bool is_strained() const { return strain_ > 1; }
 
+  // These are in stint_lags.cpp.
+  enum class Way : uint8_t { at_once, at_checkpoint };
+  /// In seconds, beside starting again.
+  struct Fares {
+    double unsaved = 0;             ///< The work that leaving at once gives up.
+    std::optional<double> reading;  ///< The checkpoint that it would then resume from, if there is one.
+    std::optional<double> moving;   ///< With a fresh one, if it may.
+  };
+  struct Recut {
+    Destination to;
+    Way way = Way::at_once;
+  };
+  bool knows_lags() const { return lags_.knows_all(); }
+  /// Pieces that suit its machines' lags, once they are compiled, and if they repay the cheapest way there.
+  std::optional<Recut> better_cuts(const Placement& placement, const Fares& fares);
+
  private:
+  struct Proposal {
+    PlanPtr plan;
+    std::vector<protocol::WorkerId> workers;
+  };
   /// What the run could expect of a choice.
   struct Offer {
     const partition::Prediction& predicted;
@@ -46,10 +69,12 @@ class Stint {
     uint32_t machines = 0;
     size_t sharers = 0;
     double slowdown = 1;  ///< By its slowest machine.
+    double lagging = 1;   ///< How many times more its machines' lags cost than the run's own do, if they cost more.
   };
 
   const RunRecord& record() const { return context_.registry.at(attempt_.id().run); }
   const partition::PlacementOption& chosen() const { return attempt_.plan().placement.chosen; }
+  bool take_lap(Reading reading);
   double hindrance() const;
   void discount_strain(Lap& lap);
   bool is_on_grey_machine() const;
@@ -63,6 +88,15 @@ class Stint {
   bool should_leave_makeshift(const partition::Prediction& better, Duration cost);
   double time_ratio(const Offer& offer) const;
   bool has_settled() const;
+
+  bool watch_lags(const Reading& reading);
+  double likely_seconds_left() const;
+  double mean_iteration() const;
+  uint32_t vain_recuts() const;
+  std::optional<Way> way_to(double time, const partition::Prediction& predicted, const Fares& fares) const;
+  void propose(const Compile& compile);
+  std::optional<Lineup> take_proposal(const Placement& placement);
+  std::optional<Lineup> lineup_for_lags(const Placement& placement, const Fares& fares);
 
   Context& context_;
   Planner& planner_;
@@ -86,6 +120,15 @@ class Stint {
   bool has_new_plan_ = false;    ///< One that it would move for has just been compiled.
   Duration sound_until_{};       ///< The age when none of its machines was last grey.
   Outlook outlook_;
+  bool is_due_ = false;
+
+  LagWatch lags_{context_.pool, attempt_.plan(), teams_};
+  uint64_t main_iterations_ = 0;
+  Duration lags_watched_until_{};
+  double lost_to_lags_ = 0;          ///< In seconds, beyond what is tolerated.
+  double least_lagging_ = HUGE_VAL;  ///< Of its laps: how many times longer they were for lags.
+  std::optional<Proposal> proposal_;
+  Instant next_proposal_;
 };
 
 }  // namespace loomsplit::coordinator

@@ -1,0 +1,32 @@
+#include "coordinator/scheduler/fleet/lag.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr double kStep = 1.2, kMostSteps = 10;
+constexpr double kHalvingSeconds = 8;
+constexpr double kSitsOutFrom = 2;
+/// For each time that it is slower.
+constexpr double kSecondsOut = 60, kMostSecondsOut = 180;
+constexpr Duration kForgottenAfter = std::chrono::minutes(10);
+
+}  // namespace
+
+void Lag::note(double times, Instant now) {
+  const double kept = std::exp2(-to_seconds(now - noted_) / kHalvingSeconds);
+  times_ = std::max({1.0, times, std::lerp(times, times_, kept)});
+  pace_ = std::pow(kStep, -std::min(kMostSteps, std::round(std::log(times_) / std::log(kStep))));
+  sits_out_ = times_ >= kSitsOutFrom;
+  noted_ = now;
+}
+
+void Lag::fade(Instant now) {
+  if (times_ == 1) return;
+  if (to_seconds(now - noted_) > std::min(kSecondsOut * (times_ - 1), kMostSecondsOut)) sits_out_ = false;
+  if (now - noted_ > kForgottenAfter) *this = {};
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,126 @@
+#include "coordinator/scheduler/runs/lag_watch.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// They touch fresh memory.
+constexpr uint64_t kColdIterations = 2;
+/// Two heartbeats, less their jitter.
+constexpr double kLeastSeconds = 0.9, kLeastIterations = 2;
+/// An older attempt has more to lose by a move, and so goes by more of its past.
+constexpr double kShareRemembered = 0.25, kLeastMemory = 2, kMostMemory = 10;
+/// Below these, a rank's time goes on its messages and on starting tasks, which its work says nothing of.
+constexpr double kLeastOfTheMostWork = 0.1, kLeastSecondsComputing = 2e-3, kLeastShareComputing = 0.05;
+
+double median_of(std::vector<double> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+double waits_of(const CompiledPlan& plan) {
+  const partition::Prediction& predicted = plan.placement.chosen.prediction;
+  return (1 - busy_share(predicted)) * predicted.iteration;
+}
+
+}  // namespace
+
+/// What follows the loop is in no sample.
+void LagWatch::History::add(const protocol::Effort& effort, uint64_t iterations_now) {
+  if (iterations_now < kColdIterations || iterations_now <= iterations || (total && effort.elapsed <= total->elapsed))
+    return;
+  if (total) {
+    const double elapsed = effort.elapsed - total->elapsed;
+    const double kept = std::exp(-elapsed / std::clamp(kShareRemembered * watched, kLeastMemory, kMostMemory));
+    recent = {kept * recent.computing + effort.computing - total->computing, kept * recent.elapsed + elapsed};
+    recent_iterations = kept * recent_iterations + static_cast<double>(iterations_now - iterations);
+    watched += elapsed;
+  }
+  total = effort;
+  iterations = iterations_now;
+}
+
+bool LagWatch::History::is_known() const {
+  return watched >= kLeastSeconds && (recent_iterations >= kLeastIterations || watched > kMostMemory) && share() > 0;
+}
+
+LagWatch::LagWatch(WorkerPool& pool, const CompiledPlan& plan, const std::vector<Team>& teams)
+    : pool_(pool), plan_(plan), teams_(teams) {
+  if (!plan.placement.chosen.prediction.is_work_sure || plan.target.machine_count() < kFewestMachinesCompared ||
+      strain_of(plan, teams) > 1)
+    return;
+  for (const Worker* worker : crew_of(teams)) ++members_[worker->machine];
+  const double least = kLeastOfTheMostWork * std::ranges::max(work_);
+  for (size_t rank = 0; rank < work_.size(); ++rank) {
+    if (work_[rank] > least) histories_[rank];
+  }
+}
+
+double LagWatch::planned_time(size_t rank) const {
+  return work_[rank] / pool_.quickness_of(*teams_[rank].front()).first;
+}
+
+void LagWatch::note(const Reading& reading, Instant now) {
+  struct Sums {
+    Machine* machine = nullptr;
+    double share = 0, planned = 0;
+  };
+  std::map<std::string_view, Sums> by_machine;
+  std::vector<double> shares, iterations;
+  bool is_news = false;
+  for (auto& [rank, history] : histories_) {
+    const Worker& head = *teams_[rank].front();
+    if (!members_.contains(head.machine) || head.machine->assignments > members_.at(head.machine)) history = {};
+    const double watched = history.watched;
+    history.add(reading.efforts[rank], reading.iterations_by_rank[rank]);
+    if (!history.is_known()) continue;
+    is_news |= history.watched > watched;
+    Sums& sums = by_machine[head.hello.machine];
+    sums = {head.machine, sums.share + history.share(), sums.planned + planned_time(rank)};
+    shares.push_back(history.share());
+    iterations.push_back(history.recent.elapsed / history.recent_iterations);
+  }
+  knows_all_ = false;
+  // Pulses take turns, and a part of the machines may have another median than all.
+  if (by_machine.size() < kFewestMachinesCompared || 4 * shares.size() < 3 * histories_.size()) return;
+  iteration_ = median_of(std::move(iterations));
+  busiest_ = std::min(1.0, std::ranges::max(shares));
+  if (const double share = median_of(shares);
+      share < kLeastShareComputing || share * iteration_ < kLeastSecondsComputing)
+    return;
+  knows_all_ = shares.size() == histories_.size();
+  if (!is_news) return;
+  std::vector<double> slowness;
+  for (const auto& [name, sums] : by_machine) slowness.push_back(sums.share / sums.planned);
+  share_a_work_ = median_of(std::move(slowness));
+  for (const auto& [name, sums] : by_machine) sums.machine->lag.note(sums.share / sums.planned / share_a_work_, now);
+}
+
+double LagWatch::time_with(const Lineup& lineup) const {
+  const double more_waits = std::max(0.0, waits_of(*lineup.plan) - waits_of(plan_)) / iteration_;
+  return 1 - busiest_ + share_a_work_ * Busiest::of(pool_, *lineup.plan, lineup.teams).with_lags + more_waits;
+}
+
+double LagWatch::time_at_best(std::span<Worker* const> workers) const {
+  double work = 0;
+  for (size_t rank = 0; rank < work_.size(); ++rank)
+    work += planned_time(rank) * static_cast<double>(teams_[rank].size());
+  return 1 - busiest_ + share_a_work_ * work / capacity_of(workers);
+}
+
+Lap LagWatch::without_lags(Lap lap) const {
+  if (!knows_all_) return lap;
+  std::vector<double> slowness;
+  for (const auto& [rank, history] : histories_) slowness.push_back(lap.computing[rank] / planned_time(rank));
+  const double usual = median_of(std::move(slowness)) * Busiest::of(pool_, plan_, teams_).as_planned;
+  const double time = 1 - std::max(0.0, std::ranges::max(lap.computing) - usual);
+  if (!(usual > 0)) return lap;
+  lap.iteration *= time;
+  for (double& share : lap.computing) share = std::min(share, usual) / time;
+  return lap;
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,134 @@
+// When a run goes to pieces that are cut to its machines' lags, and by which way. See journal/lagging-machines.md.
+#include <algorithm>
+
+#include "coordinator/scheduler/runs/stint.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr double kLeastGain = 0.15;
+/// A lag says nothing of a later time.
+constexpr double kMostSecondsForeseen = 300;
+/// No guess at a run's length is worth giving up more work for.
+constexpr double kMostSecondsRedone = 10;
+/// The time that a state takes to travel is a hopeful guess.
+constexpr double kRepaidIfStateTravels = 2;
+constexpr double kMostOfTheTimeCompiling = 0.1;
+constexpr uint32_t kMostDoublings = 10;
+
+}  // namespace
+
+/// Returns whether other cuts are worth a thought.
+bool Stint::watch_lags(const Reading& reading) {
+  lags_.note(reading, context_.now());
+  const double seconds = to_seconds(age() - std::exchange(lags_watched_until_, age()));
+  main_iterations_ = reading.iterations;
+  if (!lags_.knows_all()) return false;
+  const double gain = 1 - lags_.time_at_best(crew_);
+  lost_to_lags_ = std::max(0.0, lost_to_lags_ + (gain - kLeastGainByCuts) * seconds);
+  return proposal_ || (gain >= kLeastGain && context_.now() >= next_proposal_);
+}
+
+/// At its present pace. It goes on for as long again, unless it is young, or its predicted trips are nearly done.
+double Stint::likely_seconds_left() const {
+  const double executed = record().seconds.execute;
+  const double guess = std::min(std::max(executed, kLeastLikelySeconds - executed), kMostSecondsForeseen);
+  const partition::Prediction& predicted = chosen().prediction;
+  const double trips = predicted.executing / predicted.iteration - static_cast<double>(main_iterations_);
+  return trips > -1 ? std::min(guess, trips * lags_.iteration()) : guess;
+}
+
+double Stint::mean_iteration() const {
+  return to_seconds(age()) / static_cast<double>(std::max<uint64_t>(main_iterations_, 1));
+}
+
+/// Lags that come and go, or work that was taken for a lag, make a move vain. Each doubles what the next must promise.
+uint32_t Stint::vain_recuts() const {
+  const Planner::Recuts& recuts = planner_.recuts;
+  if (recuts.attempt + 1 != attempt_.id().number || recuts.attempt == 0) return recuts.vain;
+  return mean_iteration() > (1 - kLeastGainByCuts) * recuts.iteration ? std::min(recuts.vain + 1, kMostDoublings) : 0;
+}
+
+/// `time` is that of an iteration there, as a share of one here.
+std::optional<Stint::Way> Stint::way_to(double time, const partition::Prediction& predicted, const Fares& fares) const {
+  if (!(time <= 1 - kLeastGain)) return std::nullopt;
+  const double gained = (1 - time) * likely_seconds_left(), doubt = 1 << vain_recuts();
+  const auto with_state = [&](double seconds) {
+    return lost_to_lags_ >= doubt * seconds ? kRepaidIfStateTravels * seconds : HUGE_VAL;
+  };
+  const double starting = kRestartSeconds + predicted.set_up + predicted.loading;
+  const double redoing = starting + fares.unsaved * std::min(1.0, time * lags_.iteration() / mean_iteration());
+  const double at_once = fares.unsaved > kMostSecondsRedone ? HUGE_VAL
+                         : fares.reading                    ? with_state(redoing + *fares.reading)
+                                                            : doubt * redoing;
+  const double at_checkpoint = fares.moving ? with_state(starting + *fares.moving) : HUGE_VAL;
+  if (gained < std::min(at_once, at_checkpoint)) return std::nullopt;
+  return at_once < at_checkpoint ? Way::at_once : Way::at_checkpoint;
+}
+
+/// Lags change with each pulse, so the plan is weighed for the workers that it was asked for.
+void Stint::propose(const Compile& compile) {
+  std::vector<protocol::WorkerId> workers;
+  for (const Worker* worker : compile.workers) workers.push_back(worker->hello.id);
+  next_proposal_ = Instant::max();
+  const auto keep = [this, workers, asked = context_.now()](const Result<PlanPtr>& result) {
+    const Duration took = context_.now() - asked;
+    next_proposal_ = context_.now() +
+                     std::max({kShortestStint, age() / 4, from_seconds(to_seconds(took) / kMostOfTheTimeCompiling)});
+    if (const auto* plan = std::get_if<PlanPtr>(&result)) proposal_ = {*plan, workers};
+  };
+  context_.plans.plan(planner_.source, compile.target, requester_, keep);
+}
+
+std::optional<Lineup> Stint::take_proposal(const Placement& placement) {
+  const Proposal proposal = std::exchange(proposal_, std::nullopt).value();
+  std::vector<Worker*> workers;
+  for (const protocol::WorkerId& id : proposal.workers) {
+    if (!placement.offers(workers.emplace_back(context_.pool.find(id)))) return std::nullopt;
+  }
+  if (context_.pool.target_for(workers).machines != proposal.plan->target.machines) return std::nullopt;
+  return Lineup{proposal.plan, teams_as_planned(*proposal.plan, workers)};
+}
+
+std::optional<Lineup> Stint::lineup_for_lags(const Placement& placement, const Fares& fares) {
+  if (proposal_) return take_proposal(placement);
+  if (context_.now() < next_proposal_ || !placement.has_lags()) return std::nullopt;
+  if (!planner_.forecast()) renew_outlook(placement);
+  Want want = want_to_move();
+  want.heeds_lags = true;
+  want.forecast = outlook_.forecast ? outlook_.forecast : planner_.forecast();
+  Choice choice = choose(want, planner_, placement);
+  if (auto* lineup = std::get_if<Lineup>(&choice)) return std::move(*lineup);
+  const auto* compile = std::get_if<Compile>(&choice);
+  if (compile == nullptr || compile->expected == nullptr) return std::nullopt;
+  Fares later = fares;
+  later.unsaved += attempt_.plan().seconds_to_compile;
+  if (way_to(lags_.time_at_best(compile->workers), *compile->expected, later)) propose(*compile);
+  return std::nullopt;
+}
+
+std::optional<Stint::Recut> Stint::better_cuts(const Placement& placement, const Fares& fares) {
+  if (!lags_.knows_all() || planner_.last_plan.is_makeshift) return std::nullopt;
+  std::optional<Lineup> lineup = lineup_for_lags(placement, fares);
+  if (!lineup || lineup->plan->placement.chosen.prediction.work_by_rank.empty()) return std::nullopt;
+  const std::vector<Worker*> crew = crew_of(lineup->teams);
+  const auto is_hindered = [&](const Worker* worker) {
+    return worker->slowdown > 1 || worker->assignments.size() > worker->assignments.count(record().id);
+  };
+  if (std::ranges::any_of(crew, is_hindered) || crew.size() > want_to_move().most_workers ||
+      !planner_.gains_by(*lineup, HUGE_VAL, placement))
+    return std::nullopt;
+  const double time = lags_.time_with(*lineup);
+  const std::optional<Way> way = way_to(time, lineup->plan->placement.chosen.prediction, fares);
+  if (!way) return std::nullopt;
+  planner_.recuts = {.attempt = attempt_.id().number, .iteration = lags_.iteration(), .vain = vain_recuts()};
+  lost_to_lags_ = 0;
+  context_.host.note(fmt::format("run {} goes to {}", record().id, describe_lags(crew, placement)));
+  std::string reason = fmt::format(
+      "some machines are slow, and it should be {:.1f} times quicker on {} workers with "
+      "pieces to suit them",
+      1 / time, crew.size());
+  return Recut{{*std::move(lineup), std::move(reason)}, *way};
+}
+
+}  // namespace loomsplit::coordinator

@@ -32,6 +32,22 @@ class Moves : public ::testing::Test {
     }
   }
 
+  /// The seconds of an iteration, by worker.
+  std::map<size_t, double> work_of(RunId run) {
+    const std::vector<size_t> crew = world_->crew(run);
+    const partition::Target& target = *world_->order(run).charter.target;
+    const auto pace = [&](size_t rank) { return cuts_follow_paces ? target.speed_of(target.machines[rank]).pace : 1; };
+    double all = 0;
+    for (size_t rank = 0; rank < crew.size(); ++rank) all += pace(rank);
+    std::map<size_t, double> work;
+    for (size_t rank = 0; rank < crew.size(); ++rank) work[crew[rank]] = work_seconds / all * pace(rank);
+    return work;
+  }
+
+  double iterations_of(RunId run) { return iterations_[world_->order(run).attempt]; }
+
+  double work_seconds = 0.1;
+  bool cuts_follow_paces = false;
   std::vector<double> slowdown, link;  ///< By worker.
   bool takes_checkpoints = true;
   LoopId loop_under_way = kInner;       ///< Predictions are of the inner one.
@@ -51,8 +67,9 @@ class Moves : public ::testing::Test {
     const std::vector<size_t> crew = world.crew(run);
     if (crew.empty()) return;
     const auto width = static_cast<double>(crew.size());
+    const std::map<size_t, double> work = work_of(run);
     double iteration = 0;
-    for (const size_t i : crew) iteration = std::max(iteration, 0.1 / width * slowdown[i] * link[i]);
+    for (const size_t i : crew) iteration = std::max(iteration, work.at(i) * slowdown[i] * link[i]);
     iteration += wait_a_worker * width;
     const protocol::AttemptId attempt = world.order(run).attempt;
     Duration map_stall =
@@ -67,7 +84,7 @@ class Moves : public ::testing::Test {
       pulse.map_stall = map_stall;
       pulse.longest_map_stall = longest_map_stall;
       pulse.effort.elapsed += 0.1;
-      pulse.effort.computing += 0.1 * (0.1 / width * slowdown[i]) / iteration;
+      pulse.effort.computing += 0.1 * (work.at(i) * slowdown[i]) / iteration;
     }
   }
 

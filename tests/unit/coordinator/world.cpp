@@ -35,6 +35,21 @@ partition::PlacementOption fake_option(const Job& job, const partition::Target& 
            .loading = job.loading / target.machine_count()}};
 }
 
+void cut(const Job& job, const partition::Target& teams, partition::Prediction& predicted) {
+  const auto pace = [&](size_t rank) {
+    return job.cuts == Job::Cuts::fine ? teams.speed_of(teams.machines[rank]).pace : 1;
+  };
+  double all = 0;
+  for (size_t rank = 0; rank < teams.machines.size(); ++rank) all += pace(rank) * teams.team_of(rank);
+  for (size_t rank = 0; rank < teams.machines.size(); ++rank)
+    predicted.work_by_rank.push_back(static_cast<float>(predicted.work / 1e6 * pace(rank) / all));
+  const double more = 1e6 * std::ranges::max(predicted.work_by_rank) - predicted.work / predicted.workers;
+  predicted.iteration += more / 1e6;
+  predicted.executing += more;
+  predicted.busiest += more;
+  predicted.is_work_sure = true;
+}
+
 }  // namespace
 
 std::shared_ptr<CompiledPlan> fake_plan(size_t ranks, uint64_t bytes) {
@@ -444,6 +459,7 @@ void World::compile(Source source, partition::Target target, Requester requester
     if (compiler_confused) plan->source.indices[0] = blob_of("another run's indices");
     plan->target = target;
     plan->placement.chosen = fake_option(job, target);
+    if (job.cuts != Job::Cuts::unknown) cut(job, teams, plan->placement.chosen.prediction);
     if (job.is_undivided) plan->placement.chosen.prediction.memory_bytes = plan->most_memory_bytes();
     done(plan);
   });

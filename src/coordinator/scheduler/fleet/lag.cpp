@@ -16,9 +16,11 @@ constexpr Duration kForgottenAfter = std::chrono::minutes(10);
 }  // namespace
 
 void Lag::note(double times, Instant now) {
+  // One that stood still for a moment must not look slow for minutes.
+  times = std::min(times, std::pow(kStep, kMostSteps));
   const double kept = std::exp2(-to_seconds(now - noted_) / kHalvingSeconds);
   times_ = std::max({1.0, times, std::lerp(times, times_, kept)});
-  pace_ = std::pow(kStep, -std::min(kMostSteps, std::round(std::log(times_) / std::log(kStep))));
+  pace_ = std::pow(kStep, -std::round(std::log(times_) / std::log(kStep)));
   sits_out_ = times_ >= kSitsOutFrom;
   noted_ = now;
 }

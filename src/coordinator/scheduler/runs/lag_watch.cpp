@@ -63,7 +63,23 @@ double LagWatch::planned_time(size_t rank) const {
   return work_[rank] / pool_.quickness_of(*teams_[rank].front()).first;
 }
 
+/// A checkpoint takes more from some machines than from others. If it goes on and on, that is part of their pace.
+bool LagWatch::is_disturbed(Instant now) {
+  constexpr Duration kLongestIgnored = std::chrono::seconds(15);
+  const auto is_saving = [](const Team& team) {
+    return std::ranges::any_of(team.front()->copies, [](const auto& entry) { return entry.second.spreading; });
+  };
+  if (std::ranges::none_of(teams_, is_saving)) {
+    saving_since_.reset();
+    return false;
+  }
+  if (!saving_since_) saving_since_ = now;
+  return now - *saving_since_ < kLongestIgnored;
+}
+
 void LagWatch::note(const Reading& reading, Instant now) {
+  if (histories_.empty()) return;
+  const bool is_saving = is_disturbed(now);
   struct Sums {
     Machine* machine = nullptr;
     double share = 0, planned = 0;
@@ -74,6 +90,7 @@ void LagWatch::note(const Reading& reading, Instant now) {
   for (auto& [rank, history] : histories_) {
     const Worker& head = *teams_[rank].front();
     if (!members_.contains(head.machine) || head.machine->assignments > members_.at(head.machine)) history = {};
+    if (is_saving) history.total.reset();
     const double watched = history.watched;
     history.add(reading.efforts[rank], reading.iterations_by_rank[rank]);
     if (!history.is_known()) continue;

@@ -39,6 +39,7 @@ class LagWatch {
   };
 
   double planned_time(size_t rank) const;
+  bool is_disturbed(Instant now);
 
   WorkerPool& pool_;
   const CompiledPlan& plan_;
@@ -46,6 +47,7 @@ class LagWatch {
   const std::vector<float>& work_ = plan_.placement.chosen.prediction.work_by_rank;
   std::map<const Machine*, size_t> members_;
   std::map<size_t, History> histories_;  ///< By rank, of those that have enough work.
+  std::optional<Instant> saving_since_;
   bool knows_all_ = false;
   double iteration_ = 0;
   double busiest_ = 0;       ///< The largest share of the time in which a rank computes.

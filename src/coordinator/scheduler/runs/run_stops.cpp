@@ -84,9 +84,11 @@ bool Run::move_for_lags(const Placement& placement) {
   if (executing == nullptr || !executing->stint->knows_lags() || !age || context_.now() < executing->stays_until ||
       may_hear_of_old_checkpoint() || std::ranges::any_of(crew(), &Worker::is_leaving))
     return false;
-  // That is on the quickest link, with no other in use.
+  // Its time is that of the quickest link with no other in use, but the slowest machine's state must travel too.
+  const auto lag = [](const Worker* worker) { return worker->machine->lag.times(); };
   const double crowding = std::sqrt(attempt().plan().target.machine_count() / double{kFewestMachinesCompared});
-  const double carrying = crowding * to_seconds(checkpoints_->time_to_carry());
+  const double carrying =
+      std::max(crowding, lag(std::ranges::max(crew(), {}, lag))) * to_seconds(checkpoints_->time_to_carry());
   const RunDetail& detail = detail_->get();
   Stint::Fares fares{std::max(to_seconds(*age), record().to_redo)};
   if (!detail.checkpoints.empty() || !detail.quick_checkpoints.empty())

@@ -45,9 +45,9 @@ class Stint {
   enum class Way : uint8_t { at_once, at_checkpoint };
   /// In seconds, beside starting again.
   struct Fares {
-    double unsaved = 0;             ///< The work that leaving at once gives up.
-    std::optional<double> reading;  ///< The checkpoint that it would then resume from, if there is one.
-    std::optional<double> moving;   ///< With a fresh one, if it may.
+    double unsaved = 0;            ///< The work that leaving at once gives up.
+    double reading = 0;            ///< The checkpoint that it would then resume from, if there is one.
+    std::optional<double> moving;  ///< With a fresh one, if it may.
   };
   struct Recut {
     Destination to;

@@ -6,13 +6,14 @@
 namespace loomsplit::coordinator {
 namespace {
 
-constexpr double kLeastGain = 0.15;
+/// Some of what a second or two show is noise.
+constexpr double kLeastGain = 0.2;
 /// A lag says nothing of a later time.
 constexpr double kMostSecondsForeseen = 300;
 /// No guess at a run's length is worth giving up more work for.
 constexpr double kMostSecondsRedone = 10;
 /// The time that a state takes to travel is a hopeful guess.
-constexpr double kRepaidIfStateTravels = 2;
+constexpr double kDoubtOfTravel = 2;
 constexpr double kMostOfTheTimeCompiling = 0.1;
 constexpr uint32_t kMostDoublings = 10;
 
@@ -53,15 +54,20 @@ uint32_t Stint::vain_recuts() const {
 std::optional<Stint::Way> Stint::way_to(double time, const partition::Prediction& predicted, const Fares& fares) const {
   if (!(time <= 1 - kLeastGain)) return std::nullopt;
   const double gained = (1 - time) * likely_seconds_left(), doubt = 1 << vain_recuts();
-  const auto with_state = [&](double seconds) {
-    return lost_to_lags_ >= doubt * seconds ? kRepaidIfStateTravels * seconds : HUGE_VAL;
-  };
   const double starting = kRestartSeconds + predicted.set_up + predicted.loading;
-  const double redoing = starting + fares.unsaved * std::min(1.0, time * lags_.iteration() / mean_iteration());
-  const double at_once = fares.unsaved > kMostSecondsRedone ? HUGE_VAL
-                         : fares.reading                    ? with_state(redoing + *fares.reading)
-                                                            : doubt * redoing;
-  const double at_checkpoint = fares.moving ? with_state(starting + *fares.moving) : HUGE_VAL;
+  // Its iterations get quicker, and whatever came before them doesn't.
+  const double iterating = lags_.iteration() / mean_iteration();
+  const double redoing =
+      starting + fares.unsaved * std::min(1.0, std::max(time * iterating, 1 - (1 - time) * iterating));
+  const bool is_young = record().seconds.execute < kLeastLikelySeconds;
+  // An older run first waits until it has lost as much, so that short spells cost it at most twice what they must.
+  const auto price = [&](double seconds, double travel) {
+    const bool has_waited = is_young || lost_to_lags_ >= doubt * (seconds + travel);
+    return has_waited ? doubt * (seconds + kDoubtOfTravel * travel) : HUGE_VAL;
+  };
+  const double at_once = fares.unsaved > kMostSecondsRedone ? HUGE_VAL : price(redoing, fares.reading);
+  // A pause for a checkpoint has no bound, and a young run would never make up for a long one.
+  const double at_checkpoint = fares.moving && !is_young ? price(starting, *fares.moving) : HUGE_VAL;
   if (gained < std::min(at_once, at_checkpoint)) return std::nullopt;
   return at_once < at_checkpoint ? Way::at_once : Way::at_checkpoint;
 }

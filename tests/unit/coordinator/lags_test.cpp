@@ -1,0 +1,205 @@
+#include <random>
+
+#include "unit/coordinator/moves.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using ::testing::SizeIs;
+
+/// As on 64 virtual machines: the median one computes for 34 ms of an iteration, and all wait for 37.
+class Lags : public Moves {
+ protected:
+  static constexpr size_t kMachines = 64;
+  static constexpr double kSlow = 3.3;
+
+  World& start_machines(size_t machines = kMachines) {
+    cuts_follow_paces = true;
+    work_seconds = 0.034 * static_cast<double>(machines);
+    wait_a_worker = 0.037 / static_cast<double>(machines);
+    return *(world_ = &start(machines));
+  }
+
+  Job job(std::string user = "ann") const {
+    return {.devices = 1024, .work_us = 1e6 * work_seconds, .user = std::move(user), .cuts = Job::Cuts::fine};
+  }
+
+  /// The seconds for which the machine that all wait for computes.
+  double slowest(RunId run) {
+    double most = 0;
+    for (const auto& [worker, seconds] : work_of(run)) most = std::max(most, seconds * slowdown[worker]);
+    return most;
+  }
+
+  bool uses(RunId run, size_t worker) const { return std::ranges::count(world_->crew(run), worker) > 0; }
+
+  void slow_down_some() {
+    for (const size_t worker : {3, 11, 20, 33, 41, 57}) slowdown[worker] = kSlow;
+    for (const size_t worker : {5, 17, 48}) slowdown[worker] = 1.7;
+  }
+
+  RunId run_for(Duration time, const Job& job) {
+    const RunId run = world_->submit(job);
+    work(time);
+    world_->finish(run);
+    return run;
+  }
+
+ private:
+  World* world_ = nullptr;
+};
+
+TEST_F(Lags, AYoungRunBeginsAgainWithoutSlowMachinesAndWithSmallerPiecesForMilderOnes) {
+  for (const bool has_checkpoints : {true, false}) {
+    World& world = start_machines();
+    slow_down_some();
+    Job young = job();
+    if (!has_checkpoints) young.options.checkpoint_every = 0;
+    const RunId run = world.submit(young);
+    work(2500ms);
+    ASSERT_EQ(world.record(run).attempts, 2);
+    EXPECT_THAT(world.order(run).resumes, IsEmpty());
+    EXPECT_FALSE(uses(run, 3));
+    EXPECT_TRUE(uses(run, 5));
+    EXPECT_LT(slowest(run), 0.042);
+    work(40s);
+    EXPECT_EQ(world.record(run).attempts, 2);
+    EXPECT_EQ(world.record(run).strikes, 0);
+    EXPECT_THAT(world.record(run).failures, IsEmpty());
+    EXPECT_THAT(world.record(run).moves.at(0).reason, HasSubstr("some machines are slow"));
+  }
+}
+
+TEST_F(Lags, AnyonesNextRunStartsThatWay) {
+  World& world = start_machines();
+  slow_down_some();
+  run_for(5s, job());
+  work(10s);
+  const RunId run = world.submit(job("bob"));
+  EXPECT_LT(slowest(run), 0.042);
+  work(30s);
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
+TEST_F(Lags, ARunThatChoseItsWidthKeepsItWithSmallerPieces) {
+  World& world = start_machines();
+  slow_down_some();
+  Job wide = job();
+  wide.options.workers = kMachines;
+  const RunId run = world.submit(wide);
+  work(30s);
+  EXPECT_THAT(world.crew(run), SizeIs(kMachines));
+  EXPECT_LT(slowest(run), 0.042);
+  EXPECT_EQ(world.record(run).attempts, 2);
+}
+
+TEST_F(Lags, ANarrowRunTakesTheQuickestMachines) {
+  World& world = start_machines();
+  slow_down_some();
+  run_for(5s, job());
+  Job narrow = heavy(32);
+  narrow.options.workers = 32;
+  for (const size_t worker : world.crew(world.submit(narrow))) EXPECT_EQ(slowdown[worker], 1);
+}
+
+TEST_F(Lags, AMachineThatWasLeftOutGetsASmallPieceLaterAndAFullOneOnceItIsWell) {
+  World& world = start_machines(12);
+  slowdown[3] = kSlow;
+  run_for(5s, job());
+  work(3min);
+  RunId run = world.submit(job());
+  ASSERT_TRUE(uses(run, 3));
+  EXPECT_LT(slowest(run), 0.04);
+  slowdown[3] = 1;
+  work(3s);
+  world.finish(run);
+  run = world.submit(job());
+  EXPECT_NEAR(work_of(run).at(3), 0.034, 1e-6);
+}
+
+TEST_F(Lags, AnOlderRunGoesByACheckpoint) {
+  World& world = start_machines();
+  const RunId run = world.submit(job());
+  work(1min);
+  slowdown[3] = 2.2;
+  work(20s);
+  ASSERT_EQ(world.record(run).attempts, 2);
+  EXPECT_THAT(world.order(run).resumes, SizeIs(1));
+  EXPECT_LT(slowest(run), 0.05);
+}
+
+TEST_F(Lags, AnOlderRunWithoutCheckpointsStays) {
+  World& world = start_machines();
+  Job unsaved = job();
+  unsaved.options.checkpoint_every = 0;
+  const RunId run = world.submit(unsaved);
+  work(20s);
+  slow_down_some();
+  work(1min);
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
+TEST_F(Lags, NoiseMovesNothingAndCostsNoCompile) {
+  World& world = start_machines();
+  std::mt19937 random(1);
+  run_for(10s, job());
+  const size_t compiles = world.compiled.size();
+  for (int count = 0; count < 5; ++count) {
+    const RunId run = world.submit(job());
+    for (int tick = 0; tick < 200; ++tick) {
+      for (double& factor : slowdown) factor = 1 + static_cast<double>(random() % 20) / 100;
+      work(kTick);
+    }
+    EXPECT_EQ(world.record(run).attempts, 1);
+    world.finish(run);
+  }
+  EXPECT_THAT(world.compiled, SizeIs(compiles));
+}
+
+TEST_F(Lags, AMachineIsNotSlowForBeingShared) {
+  World& world = start_machines(12);
+  Job all = job();
+  all.options.workers = 12;
+  const RunId run = world.submit(all), other = world.submit({.devices = 1, .work_us = 1e5, .user = "bob"});
+  const size_t shared = world.crew(other).at(0);
+  slowdown[shared] = 2;
+  work(10s);
+  EXPECT_EQ(world.record(run).attempts, 1);
+  for (const RunId each : {run, other}) world.finish(each);
+  EXPECT_NEAR(work_of(world.submit(all)).at(shared), 0.034, 1e-6);
+}
+
+TEST_F(Lags, ARunKeepsEvenPiecesIfOthersWouldGainNothing) {
+  World& world = start_machines(12);
+  cuts_follow_paces = false;
+  slowdown[3] = 1.8;
+  Job stiff = job();
+  stiff.cuts = Job::Cuts::fixed;
+  EXPECT_EQ(world.record(run_for(10s, stiff)).attempts, 1);
+  stiff.devices = 512;
+  const RunId run = world.submit(stiff);
+  for (const partition::MachineSpeed& speed : world.order(run).charter.target->speeds) EXPECT_EQ(speed.pace, 1);
+}
+
+TEST_F(Lags, ARunThatIsSlowToCompileDoesNotBeginAgain) {
+  World& world = start_machines();
+  slow_down_some();
+  Job slow = job();
+  slow.seconds_to_compile = 30;
+  EXPECT_EQ(world.record(run_for(10s, slow)).attempts, 1);
+}
+
+/// As work that depends on the data would.
+TEST_F(Lags, MovesGrowRareIfALagFollowsTheRun) {
+  World& world = start_machines(12);
+  const RunId run = world.submit(job());
+  for (int second = 0; second < 600; ++second) {
+    std::ranges::fill(slowdown, 1);
+    slowdown[world.crew(run).at(0)] = 1.9;
+    work(1s);
+  }
+  EXPECT_LE(world.record(run).attempts, 12);
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

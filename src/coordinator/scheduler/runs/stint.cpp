@@ -228,7 +228,7 @@ bool Stint::has_settled() const {
   if (is_on_grey_machine() && context_.pool.evidence().spells_last(context_.pool.machines().size(), context_.now()))
     return age() >= kShortestStint;
   const auto recent = std::ranges::count_if(record().moves, [&](const Move& move) {
-    return !move.set_aside && !planner_.forced_moves.contains(move.attempt) &&
+    return !move.set_aside && !move.reason.starts_with(kForLags) && !planner_.forced_moves.contains(move.attempt) &&
            context_.host.date() - move.date < kRecentSeconds;
   });
   return age() >= kShortestStint * (1 << recent);

@@ -58,6 +58,8 @@ class Stint {
   std::optional<Recut> better_cuts(const Placement& placement, const Fares& fares);
 
  private:
+  static constexpr std::string_view kForLags = "some machines are slow";
+
   struct Proposal {
     PlanPtr plan;
     std::vector<protocol::WorkerId> workers;

@@ -130,10 +130,8 @@ std::optional<Stint::Recut> Stint::better_cuts(const Placement& placement, const
   planner_.recuts = {.attempt = attempt_.id().number, .iteration = lags_.iteration(), .vain = vain_recuts()};
   lost_to_lags_ = 0;
   context_.host.note(fmt::format("run {} goes to {}", record().id, describe_lags(crew, placement)));
-  std::string reason = fmt::format(
-      "some machines are slow, and it should be {:.1f} times quicker on {} workers with "
-      "pieces to suit them",
-      1 / time, crew.size());
+  std::string reason = fmt::format("{}, and it should be {:.1f} times quicker on {} workers with pieces to suit them",
+                                   kForLags, 1 / time, crew.size());
   return Recut{{*std::move(lineup), std::move(reason)}, *way};
 }
 

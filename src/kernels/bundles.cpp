@@ -208,8 +208,9 @@ KernelPtr make_bundles(const Signature& signature, Isa isa, const Share* share) 
   return with_index_type({static_cast<DType>(signature.attrs[1])}, [&]<class Word>() {
     switch (signature.op) {
       case Op::pack_listed: {
+        // An uneven piece may have no entries.
         const int64_t bytes = signature.operands.size() > 2 ? signature.operands[2].bytes() : 0;
-        return with_row_bytes(bytes / RouteForm::of(signature).entries,
+        return with_row_bytes(bytes / std::max<int64_t>(RouteForm::of(signature).entries, 1),
                               [&](auto row_bytes) { return make_pack_listed<Word>(signature, row_bytes); });
       }
       case Op::pack_rows: {

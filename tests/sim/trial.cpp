@@ -27,6 +27,8 @@ constexpr uint64_t kMaxHazardOperations = 2000;
 constexpr uint64_t kMaxEvents = 3'000'000;
 constexpr int kMaxWorkers = 20;
 constexpr int kMostGivenDevices = 9;
+/// From this seed on, pieces are cut for machines that lag.
+constexpr uint64_t kWithLags = 4'000'000'000;
 
 partition::LinkCost random_link(Random& random) {
   return {.latency_us = random.among({0.5, 2.0, 10.0, 100.0, 5000.0}),
@@ -51,7 +53,8 @@ class Trial {
         widths_(~seed),
         hazardous_(subject == Subject::loops && seed % 5 == 0),
         endless_(hazardous_ && seed % 10 == 0),
-        is_grouped_(seed % 7 == 3 || seed % 7 == 4) {}
+        is_grouped_(seed % 7 == 3 || seed % 7 == 4),
+        has_lags_(seed >= kWithLags) {}
 
   Outcome run(const GivenProgram* given = nullptr) && {
     try {
@@ -161,6 +164,10 @@ class Trial {
     // So a few workers get the treatment of hundreds.
     if (widths_.chance(0.3)) target.few_workers = widths_.among({2U, 3U, 5U});
     if (!plan_ && widths_.chance(0.4)) target.teams.assign(workers, widths_.among({3U, 16U}));
+    if (has_lags_) {
+      target.speeds.resize(target.machine_count());
+      for (partition::MachineSpeed& speed : target.speeds) speed.pace = random_.among({1.0, 1.0, 0.83, 0.48, 0.16});
+    }
     return target;
   }
 
@@ -232,6 +239,7 @@ class Trial {
   const bool hazardous_;
   const bool endless_;
   const bool is_grouped_;
+  const bool has_lags_;
   Program program_;
   Truth truth_;
   std::shared_ptr<const plan::Plan> plan_;

@@ -57,6 +57,33 @@ TEST(Prediction, FollowsTheSpeedsThatItIsGiven) {
   EXPECT_NEAR(predict(plan, crowded).iteration / before.iteration, 3.7, 0.4);  // Fewer cores slow each other less.
 }
 
+TEST(Prediction, GivesEachRanksWorkWhateverItsMachineMeasured) {
+  Target cluster = cluster_of(4, 1);
+  cluster.use_every_worker = true;
+  cluster.speeds[1].arithmetic = 0.5;
+  cluster.speeds[3].pace = 0.5;
+  const Prediction time = predict(partition(scaling(1 << 22), cluster), cluster);
+  ASSERT_THAT(time.work_by_rank, testing::SizeIs(4));
+  EXPECT_NEAR(time.work_by_rank[1] / time.work_by_rank[0], 1, 0.05);
+  EXPECT_NEAR(time.work_by_rank[3] / time.work_by_rank[0], 0.5, 0.05);
+  EXPECT_TRUE(time.is_work_sure);
+}
+
+TEST(Prediction, IsNotSureOfWorkThatDependsOnOneRanksTrips) {
+  GraphBuilder b;
+  const auto outer = b.begin_loop({b.input("x", {DType::float64, {1 << 22}})});
+  b.begin_body(b.op(Op::less, {b.op(Op::sum, {outer[0]}, {0}), b.scalar(1.0)}));
+  const NodeId y = b.op(Op::sin, {outer[0]});
+  const auto inner = b.begin_loop({b.op(Op::sum, {y}, {0}), b.scalar(int64_t{0})});
+  b.begin_body(b.op(Op::less, {inner[1], b.scalar(int64_t{100'000})}));
+  const NodeId root = b.end_loop({b.op(Op::sin, {inner[0]}), b.op(Op::add, {inner[1], b.scalar(int64_t{1})})})[0];
+  b.output("x", b.op(Op::sum, {b.end_loop({b.op(Op::mul, {y, root})})[0]}, {0}));
+  Target cluster = cluster_of(4, 1);
+  cluster.use_every_worker = true;
+  cluster.speeds[3].pace = 0.5;
+  EXPECT_FALSE(predict(partition(prune(b.finish()), cluster), cluster).is_work_sure);
+}
+
 TEST(Prediction, SharesAMachinesMemoryAmongItsWorkers) {
   const Graph graph = scaling(1 << 26, Op::neg);
   Target cluster = cluster_of(1, 32);

@@ -26,6 +26,17 @@ That works since runs repeat bit for bit. In a first pass every share is exactly
 A first version chose between the old and the new state with `where`, which kept the old residual alive: 625 MiB a worker against 496, for 33 million points on 8. A branch that computed it again held a second product, with its exchanges. Now a cycle of no steps does that.
 With `throw=True` the memory is what it was (528 MiB). With `throw=False` it is 592, for the best `x` and the residual that chooses it.
 
+**CG's iteration** has the same operations on arrays, forecasts and bits. In `rehearse` on 16 machines its hops are the same in all three forms, and so are its packets, but for 1% more with `ilu` through hubs.
+The forms with one sum first took 74 packets against 60, since the share was multiplied in after the gate. Now that is done beside the sum.
+Microseconds an iteration in three turns, on three cores of a machine too busy to show a tenth:
+
+| | Before | After |
+| --- | --- | --- |
+| 32 x 32 points | 1.38, 1.49, 1.48 | 1.43, 1.44, 2.45 |
+| 64 x 64 | 4.2, 4.2, 3.9 | 4.5, 4.1, 5.1 |
+| 2,048 x 2,048 | 6,700, 6,550, 5,920 | 5,320, 7,810, 3,500 |
+| 490,000 rows, with Jacobi | 1,110, 990, 490 | 1,100, 1,060, 940 |
+
 **CG at `maxiter` keeps its last iterate** unless the residual is 1e4 times the best. With a smooth `b` the residual lies above `b` for many iterations while the error falls, and a truncated Newton method would get steps of zero.
 For the same reason a NaN in `A` or `M` still shows in `x`.
 

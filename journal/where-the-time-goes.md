@@ -204,3 +204,8 @@ At `1af5d28b`, on 32 idle EPYC cores, three turns each. Only the first row ran b
 | 2 GiB and a loss every 20 s, for 80 s: useful time; from the second loss on | 52, 55 and 57%; 57, 63 and 64%. At `bd835c37` another machine gave 59 to 75%, so this may be a regression. | 70% |
 | Tiny runs among main jobs on four cores: the worst second's median after a worker machine dies; after the scheduler does | 0.04 to 0.08 s; 4.8 to 4.9 s. The percentiles weren't kept. | A p99 of 5 s; 8 s |
 | `bench.stencils`, ms an iteration: Jacobi in 2D and 3D; waves | 1.46, 2.80; 1.86, 4.67. [Without pipelines](pipelines.md), 7.05, 8.94; 9.47, 11.9. | 2.5 times a plain sweep |
+
+## With measured lags, one pass on four cores, and fewer packets
+
+**The question, before the machines were started.** Hosts that take whole machines' time can't be imitated faithfully. Does the scheduler now find those machines within a run, and is it better to leave them out or to give them smaller pieces?
+Does the one pass with one sum pay there? What do the other wide programs gain from fewer packets, against 0.4.1 on the same machines?

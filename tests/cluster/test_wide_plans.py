@@ -39,6 +39,15 @@ def test_a_message_that_depends_on_both_ends_crosses_once(tmp_path):
     assert "route_terms" in text and "route_rows" not in text
 
 
+@pytest.mark.parametrize("machines", [8, 16])
+def test_a_lookup_that_fetches_nothing_does_not_push_a_graph_into_columns(machines, tmp_path):
+    trace("hub_ranks", 16_000_000).save(tmp_path / "graph")
+    options = f"--machines {machines} --cores 4 --workers {4 * machines} --team 4 --round-trip 2000 --bandwidth 220"
+    text = subprocess.run([find_program(), "explain", "graph", *options.split()], cwd=tmp_path, stdout=subprocess.PIPE,
+                          text=True, check=True).stdout
+    assert f"float64[16000000,4] in {machines} x 1 parts" in text
+
+
 def test_state_stays_where_it_is_made_though_others_read_it_in_slabs(tmp_path):
     trace("drifting_charges", 1 << 27).save(tmp_path / "graph")
     options = "--machines 64 --cores 4 --workers 256 --team 4 --round-trip 2000 --bandwidth 220 --after expand"

@@ -33,6 +33,14 @@ double pieces_of(const Split& split) {
   return pieces;
 }
 
+/// Into how many a face is cut. A short axis leaves its further parts empty.
+double pieces_across(const Site& site, const Split& split, const Split::Axis& across) {
+  int64_t pieces = 1;
+  for (const Split::Axis& axis : split.axes)
+    pieces *= &axis == &across ? 1 : std::min<int64_t>(axis.parts, site.factors[axis.factor].extent);
+  return static_cast<double>(pieces);
+}
+
 double parts_within(const Split::Axis& one, const Split::Axis& other) {
   if (one.parts * one.stride != other.parts * other.stride) return HUGE_VAL;
   return static_cast<double>(std::max(one.parts, other.parts)) / std::min(one.parts, other.parts);
@@ -202,7 +210,7 @@ double Prices::halos(const Site& site, const Split& split) const {
       const double row = static_cast<double>(type.bytes()) / static_cast<double>(type.shape[axis]);
       // However many slices a stencil has, one halo comes from each side.
       const double sharing = graph_[site.node].op == Op::slice ? std::max(1.0, slices_[edge.from] / 2.0) : 1;
-      const double bytes = halo.rows * row * divided->parts / pieces_of(split) / sharing *
+      const double bytes = halo.rows * row / pieces_across(site, split, *divided) / sharing *
                            unevenness(site, split, *divided) * (split.axes.size() == 1 ? site.share_sent : 1);
       // Neighbours along an inner axis of the grid may share a machine. Along another, those beside them share a port.
       const bool is_near = machines_ > 1 && machines_along(divided) == 1;

@@ -100,6 +100,12 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_la
     site.is_view = is_view(graph, node) || is_weight[id];
     site.loadable = site.is_view && std::ranges::all_of(node.operands, loadable);
   });
+  const auto as_it_is = [&](NodeId value) -> const Node& { return graph[value]; };
+  for (const auto& [scatter, recipe] : find_owners_recipes(graph, patterns, as_it_is, [](NodeId) { return true; })) {
+    for (const NodeId lookup : recipe.lookups()) {
+      if (site_of[lookup] != kNone) result.sites[site_of[lookup]].share_sent = 0;
+    }
+  }
   for (const NamedValue& output : graph.outputs) {
     if (site_of[output.node] != kNone) result.sites[site_of[output.node]].is_output = true;
   }

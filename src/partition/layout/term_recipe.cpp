@@ -1,5 +1,6 @@
 #include "partition/layout/term_recipe.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -13,6 +14,32 @@
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
+namespace {
+
+std::vector<uint32_t> count_reads(const Graph& graph) {
+  std::vector<uint32_t> reads(graph.nodes.size());
+  for_each_node(graph, [&](NodeId id) {
+    for (const NodeId operand : graph[id].operands) ++reads[operand];
+  });
+  for (const Region& region : graph.regions) {
+    for (const NodeId result : region.results) ++reads[result];
+  }
+  for (const NamedValue& output : graph.outputs) ++reads[output.node];
+  return reads;
+}
+
+bool serves_only_its_scatter(const Graph& graph, const TermRecipe& recipe, const std::vector<uint32_t>& reads) {
+  absl::flat_hash_map<NodeId, uint32_t> within{{recipe.steps().back().value, 1}};
+  for (const TermRecipe::TermNode& step : recipe.steps()) {
+    for (size_t operand = 0; operand < step.reads_rows.size(); ++operand)
+      within[graph[step.value].operands[operand]] += step.reads_rows[operand] ? 1 : 0;
+  }
+  return std::ranges::all_of(recipe.steps(), [&](const TermRecipe::TermNode& step) {
+    return step.role == TermRecipe::Role::sent || within[step.value] == reads[step.value];
+  });
+}
+
+}  // namespace
 
 std::optional<TermRecipe> TermRecipe::of(const Graph& graph, Patterns& patterns, NodeId scatter, Originals original) {
   const Node& node = graph[scatter];
@@ -50,6 +77,14 @@ std::optional<TermRecipe> TermRecipe::from_own_rows(const Graph& graph, Patterns
   for (const NodeId value : recipe.sent_values())
     after += recipe.is_invariant(value) && recipe.is_invariant(node.operands[1]) ? 0 : graph[value].type.bytes();
   return recipe.steps_.back().role != Role::sent && after < before ? std::optional(std::move(recipe)) : std::nullopt;
+}
+
+std::vector<NodeId> TermRecipe::lookups() const {
+  std::vector<NodeId> values;
+  for (const TermNode& step : steps_) {
+    if (step.role == Role::looked_up) values.push_back(step.value);
+  }
+  return values;
 }
 
 void TermRecipe::send_all_but_own_rows() {
@@ -158,6 +193,24 @@ Attrs TermRecipe::attrs_of(const TermNode& step, int64_t rows) const {
   Attrs attrs = node.attrs;
   if (node.op == Op::reshape || node.op == Op::broadcast) attrs[0] = rows;
   return attrs;
+}
+
+std::map<NodeId, TermRecipe> find_owners_recipes(const Graph& graph, Patterns& patterns,
+                                                 const TermRecipe::Originals& original,
+                                                 const std::function<bool(NodeId)>& is_by_rows) {
+  std::map<NodeId, TermRecipe> recipes;
+  // Within a machine, the arithmetic that this adds costs more than the copies that it saves.
+  if (patterns.target().machine_count() == 1) return recipes;
+  std::vector<uint32_t> reads;
+  for_each_node(graph, [&](NodeId id) {
+    if (!has_scatter_form(graph[id].op) || !is_by_rows(id)) return;
+    if (const Pattern* pattern = patterns.of(id); pattern == nullptr || !pattern->is_computed()) return;
+    std::optional<TermRecipe> recipe = TermRecipe::from_own_rows(graph, patterns, id, original);
+    if (!recipe) return;
+    if (reads.empty()) reads = count_reads(graph);
+    if (serves_only_its_scatter(graph, *recipe, reads)) recipes.emplace(id, *std::move(recipe));
+  });
+  return recipes;
 }
 
 }  // namespace loomsplit::partition

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "partition/layout/pattern.h"
 
@@ -34,6 +35,7 @@ class TermRecipe {
 
   /// Those of the steps that have no twin.
   std::vector<NodeId> sent_values() const;
+  std::vector<NodeId> lookups() const;
   /// Each after its operands. The last gives the terms.
   const std::vector<TermNode>& steps() const { return steps_; }
   /// What travels each time, as a share of the terms' own bytes.
@@ -63,5 +65,11 @@ class TermRecipe {
   size_t visits_ = 0;
   std::vector<TermNode> steps_;
 };
+
+/// By scatter: those by computed indices whose places' owners make the terms, so that their lookups fetch nothing.
+/// `is_by_rows` says whether a scatter is divided along its first axis alone, which that needs.
+std::map<NodeId, TermRecipe> find_owners_recipes(const Graph& graph, Patterns& patterns,
+                                                 const TermRecipe::Originals& original,
+                                                 const std::function<bool(NodeId)>& is_by_rows);
 
 }  // namespace loomsplit::partition

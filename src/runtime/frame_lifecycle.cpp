@@ -107,7 +107,10 @@ Buffer* FrameRunner::restore(const Resume& resume, size_t index) {
   const plan::SlotId param = frame_.carried[index].param;
   require(index < resume.carried.size() && resume.carried[index].bytes == frame_.slots[param].bytes,
           "a checkpoint lacks carried value {}", index);
-  return copy_for(param, {resume.carried[index].data.get(), resume.carried[index].bytes});
+  Buffer* buffer = context_.pool.acquire(linked_.slots[param].size_class);
+  tape::copy_in_team(context_.plan.team.get(), {resume.carried[index].data.get(), resume.carried[index].bytes},
+                     buffer->data);
+  return buffer;
 }
 
 Step& FrameRunner::find_or_add(Tag tag) {

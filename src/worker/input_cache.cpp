@@ -83,9 +83,10 @@ uint64_t InputCache::used_on_machine() const {
   return used;
 }
 
-bool InputCache::is_overdrawn() {
+bool InputCache::is_overdrawn(uint64_t untold_bytes) {
   const std::lock_guard lock(mutex_);
-  return used_on_machine() > memory_bytes_ * std::max<size_t>(in_use_.size(), 1);
+  const uint64_t told_twice = promised_bytes_ - std::min(promised_bytes_, memory_bytes_ + untold_bytes);
+  return used_on_machine() - told_twice > memory_bytes_ * std::max<size_t>(in_use_.size(), 1);
 }
 
 uint64_t InputCache::room_of_a_head() const {

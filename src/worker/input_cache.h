@@ -70,8 +70,9 @@ class InputCache {
 
   /// Whether it keeps inputs in its neighbours' memory. Then `expire` should be called often.
   bool borrows() const { return borrows_; }
-  /// Whether this worker's promises, with what its neighbours use, exceed the memory of them all.
-  bool is_overdrawn();
+  /// Whether this worker's promises, with what its neighbours use, exceed the memory of them all. The neighbours tell
+  /// of those beyond its own memory too, but for `untold_bytes`.
+  bool is_overdrawn(uint64_t untold_bytes);
   /// Frees what has been idle for too long, or is in a neighbour's way, and returns whether there was any.
   bool expire(Instant now);
   /// Frees all idle inputs.

@@ -244,8 +244,10 @@ class Process final : Host {
   std::shared_ptr<CheckpointCopy> allocate(uint64_t bytes) override { return spares_.allocate(bytes); }
 
   std::shared_ptr<void> lend_memory(uint64_t bytes) override {
-    spares_.clear(/*keeping=*/!worker_->attempts().empty());
-    return std::make_shared<InputCache::Lease>(inputs_, bytes, std::vector<InputCache::Key>());
+    auto lease = std::make_shared<InputCache::Lease>(inputs_, bytes, std::vector<InputCache::Key>());
+    // A team's head is asked for room whenever one of its own copies comes or goes.
+    spares_.are_a_teams() ? tend_spares() : spares_.clear(/*keeping=*/!worker_->attempts().empty());
+    return lease;
   }
 
   void copy(ByteView from, char* to, uint32_t team) override {
@@ -287,18 +289,19 @@ class Process final : Host {
   /// Once an attempt is gone, and again a heartbeat later, when the links have freed their buffers too.
   void return_memory() {
     const bool freed = attempt_freed_.exchange(false);
-    if (!std::exchange(just_freed_, freed) && !freed && !spares_await_restart_) return;
-    background_->submit([this] {
+    const bool trims = std::exchange(just_freed_, freed) || freed || spares_await_restart_;
+    if (!trims && !spares_.are_a_teams()) return;
+    background_->submit([this, trims] {
       tend_spares();
-      malloc_trim(0);
+      if (trims) malloc_trim(0);
     });
   }
 
-  /// Between attempts, a team's lenders may be given other work.
+  /// A team's lenders may be given other work.
   void tend_spares() {
     const std::optional<SpareCopies::Heir> heir = spares_.heir();
     const bool is_idle = worker_->attempts().empty();
-    const bool stay = heir && worker_->serves_only(heir->run) && !(is_idle && inputs_.is_overdrawn());
+    const bool stay = heir && worker_->serves_only(heir->run) && !spares_.are_in_the_way();
     spares_await_restart_ = stay && is_idle;
     if (!stay) spares_.clear(/*keeping=*/!is_idle);
   }

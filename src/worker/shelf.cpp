@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/parallel.h"
+#include "base/rounding.h"
 #include "protocol/passes.h"
 
 namespace loomsplit::worker {
@@ -24,11 +25,14 @@ constexpr uint32_t kMostSharesAtOnce = 16, kMostStreams = 32;
 constexpr uint64_t kFewestWrites = 64, kLargestWriteBytes = 4 << 20;
 /// Less isn't worth another thread.
 constexpr uint64_t kBytesOfAStream = 1 << 20;
+/// What a thread takes at a time of a copy that a restart needs.
+constexpr uint64_t kSliceBytes = 8 << 20;
+constexpr uint64_t kMostGrowthOfReads = 8;
+constexpr Duration kLongestRead = std::chrono::milliseconds(25);
 
 void copy_here(const runtime::BoxCopy& copy, ByteView box, uint32_t threads) {
-  constexpr uint64_t kSliceBytes = 16 << 20;
   const uint64_t begin = copy.runs.start_of(0), end = copy.runs.start_of(copy.runs.count() - 1) + copy.runs.run_bytes();
-  parallel_for((end - begin + kSliceBytes - 1) / kSliceBytes, threads, [&](size_t slice) {
+  parallel_for(divide_up(end - begin, kSliceBytes), threads, [&](size_t slice) {
     const uint64_t offset = begin + slice * kSliceBytes;
     copy.runs.copy(box.substr(offset, kSliceBytes), offset, copy.to);
   });
@@ -162,47 +166,98 @@ void Shelf::send(const protocol::ShelfPass& shelf, const CopyId& id, const Check
   });
 }
 
-void Shelf::fetch(const protocol::ShelfPass& shelf, const CopyId& id, uint64_t offset, std::span<char> out,
-                  const net::StillWanted& check) {
-  for (uint64_t done = 0; done < out.size(); done += limits_.shelf_read_bytes) {
-    check();
-    const uint64_t bytes = std::min(limits_.shelf_read_bytes, out.size() - done);
-    const Bytes head = codec::encode(Call{ShelfUse::read, id, offset + done, bytes, shelf.seal});
-    host_.call_shelf(shelf, {.head = head, .reply = out.subspan(done, bytes)}, check);
+/// Reads other workers' copies for one restart, on any number of threads.
+class Shelf::Reader {
+ public:
+  Reader(Shelf& shelf, std::span<const protocol::HeldPieces> held, const std::atomic<bool>& abandoned)
+      : host_(shelf.host_), held_(held), abandoned_(abandoned), least_(shelf.limits_.shelf_read_bytes) {}
+
+  void read(uint32_t source, uint64_t offset, std::span<char> out) {
+    const protocol::HeldPieces& part = held_[source];
+    for (size_t shelf = failed_shelves_[source];; failed_shelves_[source] = ++shelf) {
+      try {
+        return read_from(part.shelves.at(shelf), part.copy, offset, out);
+      } catch (const Error&) {
+        if (shelf + 1 == part.shelves.size()) throw;
+      }
+    }
   }
-}
+
+ private:
+  /// Within a large call both ends work at once. Small ones keep a slow link's queue short.
+  void read_from(const protocol::ShelfPass& shelf, const CopyId& id, uint64_t offset, std::span<char> out) {
+    const net::StillWanted check = [this] {
+      if (abandoned_) fail(ErrorKind::unavailable, "the attempt has ended");
+    };
+    for (uint64_t done = 0; done < out.size();) {
+      check();
+      const uint64_t size = size_, bytes = std::min(size, out.size() - done);
+      const Bytes head = codec::encode(Call{ShelfUse::read, id, offset + done, bytes, shelf.seal});
+      const Instant start = host_.now();
+      host_.call_shelf(shelf, {.head = head, .reply = out.subspan(done, bytes)}, check);
+      const bool was_quick = host_.now() - start < kLongestRead;
+      if (bytes == size) size_ = std::clamp(was_quick ? 2 * size : size / 2, least_, kMostGrowthOfReads * least_);
+      done += bytes;
+    }
+  }
+
+  Host& host_;
+  const std::span<const protocol::HeldPieces> held_;
+  const std::atomic<bool>& abandoned_;
+  const uint64_t least_;
+  std::atomic<uint64_t> size_ = least_;
+  std::vector<std::atomic<size_t>> failed_shelves_ = std::vector<std::atomic<size_t>>(held_.size());
+};
 
 runtime::Resume Shelf::resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
                               const std::atomic<bool>& abandoned) {
   runtime::Resume resume{point.name};
   std::vector<uint64_t> sizes;
   std::vector<std::vector<runtime::SavedPiece>> pieces;
+  std::vector<std::shared_ptr<const CheckpointCopy>> here;
   for (const protocol::HeldPieces& part : point.held) {
     sizes.push_back(part.bytes);
     pieces.push_back(part.pieces);
+    here.push_back(find(part.copy));
   }
-  std::vector<runtime::BoxCopy> elsewhere;
-  for (const runtime::BoxCopy& copy : runtime::prepare_resume(plan, pieces, resume)) {
-    if (const auto here = find(point.held[copy.source].copy)) {
-      copy_here(copy, here->view().substr(copy.offset), plan.team);
-    } else {
-      elsewhere.push_back(copy);
-    }
-  }
-  std::vector<std::atomic<size_t>> failed_shelves(point.held.size());
-  const net::StillWanted check = [&] {
-    if (abandoned) fail(ErrorKind::unavailable, "the attempt has ended");
+  const std::vector<runtime::BoxCopy> copies = runtime::prepare_resume(plan, pieces, resume);
+  std::map<const char*, runtime::Resume::Value*> values;
+  for (runtime::Resume::Value& value : resume.carried) values[value.data.get()] = &value;
+  const auto fills_a_value = [&](const runtime::BoxCopy& copy) {
+    return values.contains(copy.to) && copy.runs.run_bytes() == values.at(copy.to)->bytes;
   };
-  read_boxes(elsewhere, sizes, streams_for(plan.team), [&](uint32_t source, uint64_t offset, std::span<char> out) {
-    const protocol::HeldPieces& part = point.held[source];
-    for (size_t shelf = failed_shelves[source];; failed_shelves[source] = ++shelf) {
-      try {
-        return fetch(part.shelves.at(shelf), part.copy, offset, out, check);
-      } catch (const Error&) {
-        if (shelf + 1 == part.shelves.size()) throw;
-      }
+
+  // With the same plan, a rank's values are one copy's pieces. They are used where they lie, and the memory that a
+  // newcomer fetches them into serves its next checkpoint. Fresh pages can cost more than the bytes' journey.
+  std::vector<uint64_t> other_bytes = sizes;
+  for (const runtime::BoxCopy& copy : copies)
+    other_bytes[copy.source] -= fills_a_value(copy) ? copy.runs.run_bytes() : 0;
+  Reader reader(*this, point.held, abandoned);
+  const uint32_t streams = streams_for(plan.team);
+  for (uint32_t source = 0; source < sizes.size(); ++source) {
+    if (here[source] || other_bytes[source] > 0) continue;
+    const std::shared_ptr<CheckpointCopy> whole = host_.allocate(sizes[source]);
+    parallel_for(divide_up(sizes[source], kSliceBytes), streams, [&](size_t slice) {
+      const std::span<char> rest = whole->span().subspan(slice * kSliceBytes);
+      reader.read(source, slice * kSliceBytes, rest.first(std::min(kSliceBytes, rest.size())));
+    });
+    here[source] = whole;
+  }
+
+  std::vector<runtime::BoxCopy> elsewhere;
+  for (const runtime::BoxCopy& copy : copies) {
+    const std::shared_ptr<const CheckpointCopy>& source = here[copy.source];
+    if (!source) {
+      elsewhere.push_back(copy);
+    } else if (other_bytes[copy.source] == 0 && fills_a_value(copy)) {
+      const ByteView value = source->view().substr(copy.offset + copy.runs.start_of(0));
+      require(value.size() >= copy.runs.run_bytes(), "a checkpoint's piece lies outside its copy");
+      values.at(copy.to)->data = {source, const_cast<char*>(value.data())};
+    } else {
+      copy_here(copy, source->view().substr(copy.offset), plan.team);
     }
-  });
+  }
+  read_boxes(elsewhere, sizes, streams, std::bind_front(&Reader::read, &reader));
   return resume;
 }
 
@@ -215,7 +270,7 @@ void Shelf::serve(net::BulkCall& incoming) {
   const std::shared_ptr<const CheckpointCopy> copy = find(call.copy);
   if (!copy) fail(ErrorKind::not_found, "the worker no longer holds the checkpoint");
   require(call.offset <= copy->view().size(), "a read lies outside the checkpoint");
-  incoming.reply(copy->view().substr(call.offset, std::min(call.bytes, limits_.shelf_read_bytes)),
+  incoming.reply(copy->view().substr(call.offset, std::min(call.bytes, kMostGrowthOfReads * limits_.shelf_read_bytes)),
                  while_kept(call.copy, *copy));
 }
 

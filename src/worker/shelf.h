@@ -45,6 +45,7 @@ class Shelf {
     store::Claim stored_under = store::kNoClaim;  ///< By the latest write to the store.
   };
   struct Call;
+  class Reader;
 
   /// Null unless all of it is here.
   std::shared_ptr<const CheckpointCopy> find(const protocol::CopyId& id);
@@ -55,8 +56,6 @@ class Shelf {
   void announce(const protocol::CopyId& id, const Entry& entry, bool just_taken = false);
   store::Blob put(const protocol::CopyId& id, store::Claim claim, ByteView bytes);
   void send(const protocol::ShelfPass& shelf, const protocol::CopyId& id, const CheckpointCopy& copy, Duration burst);
-  void fetch(const protocol::ShelfPass& shelf, const protocol::CopyId& id, uint64_t offset, std::span<char> out,
-             const net::StillWanted& check);
 
   Host& host_;
   const store::Digest secret_;

@@ -48,4 +48,15 @@ std::optional<SpareCopies::Heir> SpareCopies::heir() {
   return heir_;
 }
 
+bool SpareCopies::are_a_teams() { return heir().value_or(Heir{}).team > 1; }
+
+bool SpareCopies::are_in_the_way() {
+  uint64_t bytes = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [capacity, spare] : spares_) bytes += capacity;
+  }
+  return bytes > 0 && cache_.is_overdrawn(bytes);
+}
+
 }  // namespace loomsplit::worker

@@ -33,6 +33,10 @@ class SpareCopies {
   /// An attempt loads. Frees them all, unless the last to load was the same `heir`. One that shares the worker is none.
   void pass_to(const std::optional<Heir>& heir);
   std::optional<Heir> heir();
+  /// Whether they are a team's, and so count against the machine and not this worker.
+  bool are_a_teams();
+  /// Whether there are some, and the machine lacks the memory for them.
+  bool are_in_the_way();
 
  private:
   void take_back(CheckpointCopy* copy) noexcept;

@@ -187,6 +187,16 @@ TEST_F(Comebacks, AMachineWhoseWorkersEndOneByOneCostsOneAttempt) {
   EXPECT_EQ(attempts(), 2);
 }
 
+TEST_F(Comebacks, AMachineWhosePeersAreResetBeforeItsLinkCostsOneAttempt) {
+  World& world = start(4, /*team=*/4, {.devices = 12});
+  for (size_t worker = 4; worker < 8; ++worker) world.workers[worker].beating = false;
+  for (const size_t peer : {0, 8}) world.complain(run_, peer, 4, protocol::FailureKind::peer_closed);
+  world.pass(4 * kTick);
+  for (size_t worker = 4; worker < 8; ++worker) world.crash(worker);
+  EXPECT_THAT(world.crew(run_), ElementsAre(0, 12, 8));
+  EXPECT_EQ(attempts(), 2);
+}
+
 TEST_F(Comebacks, ACrashedWorkerIsAwaitedButOnlyOnce) {
   World& world = start(2, /*team=*/4, {.devices = 8, .loading = 100});
   supervise();

@@ -70,5 +70,20 @@ TEST(SpareCopies, PassOnlyToTheSameRunWithTheSamePlanAndTeam) {
   EXPECT_FALSE(inherits(std::nullopt) || inherits(std::nullopt));
 }
 
+TEST(SpareCopies, OfATeamAreInTheWayOnlyOnceItsMachineIsFull) {
+  constexpr uint64_t kBytes = 1 << 20;
+  std::vector<std::atomic<uint64_t>> in_use(4);
+  InputCache head(3 * kBytes, in_use, 0), neighbour(3 * kBytes, in_use, 3);
+  SpareCopies spares(head);
+  spares.pass_to(SpareCopies::Heir{.team = 3});
+  const InputCache::Lease plan(head, 6 * kBytes, {}, 3);
+  in_use[1] = in_use[2] = 3 * kBytes;  // The lenders tell of their parts of the plan and of the copy that is held.
+  const std::shared_ptr<CheckpointCopy> held = spares.allocate(2 * kBytes);
+  spares.allocate(2 * kBytes);
+  EXPECT_FALSE(spares.are_in_the_way());
+  const InputCache::Lease other_run(neighbour, 2 * kBytes, {});
+  EXPECT_TRUE(spares.are_in_the_way());
+}
+
 }  // namespace
 }  // namespace loomsplit::worker

@@ -24,6 +24,8 @@ constexpr Duration kLeastPrice = std::chrono::milliseconds(10);
 /// What a run loses for each byte: of a machine's copying, its sending to partners and its storing, and of all storing.
 constexpr double kPauseNs = 0.2, kSendNs = 0.8, kStoreNs = 10, kAllStoreNs = 2;
 constexpr int kStoredCopies = 3;
+/// What fresh memory can add to a machine's copying or its receiving, for each byte.
+constexpr double kFreshMemoryNs = 2;
 /// Of the time for which a link is busy.
 constexpr double kLostShareOfLink = 0.4;
 /// A checkpoint waits for its slowest link. So many machines are probed, and the slowest of 64 was four times as slow.
@@ -31,6 +33,11 @@ constexpr double kProbedMachines = 4, kMostSlowerLink = 4;
 
 double share_of(Level level) { return level == Level::quick ? kQuickShare : kShare; }
 Duration time_to_earn(Duration cost, double share) { return from_seconds(to_seconds(cost) / share); }
+Duration time_for(double ns, uint64_t bytes) { return from_seconds(ns * static_cast<double>(bytes) / 1e9); }
+
+Duration without_fresh_memory(Duration cost, double usual_ns, uint64_t bytes) {
+  return std::max(std::min(cost, time_for(usual_ns, bytes)), cost - time_for(kFreshMemoryNs, bytes));
+}
 
 }  // namespace
 
@@ -46,12 +53,20 @@ void CheckpointBudget::measure(LoopId loop, Level level, Duration cost) {
   if (const auto last = std::exchange(prices.last_quick_ns, ns)) prices.shown_quick_ns = std::min(*last, ns);
 }
 
+Duration CheckpointBudget::warm_pause(LoopId loop, Duration pause) {
+  return without_fresh_memory(pause, kPauseNs, prices_[loop].most_on_a_machine);
+}
+
+Duration CheckpointBudget::warm_sending(LoopId loop, Duration cost) {
+  return without_fresh_memory(cost, kSendNs, prices_[loop].most_on_a_machine);
+}
+
 void CheckpointBudget::estimate(LoopId loop, const State& state, double byte_ns, bool follows_a_loss) {
   const auto [bytes, most_on_a_machine, machines] = state;
   Prices& prices = prices_[loop];
   prices.most_on_a_machine = most_on_a_machine;
   if (!follows_a_loss) prices.last_quick_ns = prices.shown_quick_ns = std::nullopt;
-  const auto guess = [](double ns, uint64_t size) { return Price{from_seconds(ns * static_cast<double>(size) / 1e9)}; };
+  const auto guess = [](double ns, uint64_t size) { return Price{time_for(ns, size)}; };
   prices.pause = guess(kPauseNs, most_on_a_machine);
   const double width = std::max(1.0, static_cast<double>(machines) / kProbedMachines);
   const Price by_link =

@@ -27,6 +27,9 @@ class CheckpointBudget {
   void estimate(LoopId loop, const State& state, double byte_ns, bool follows_a_loss = false);
   void measure_pause(LoopId loop, Duration pause) { prices_[loop].pause.measure(pause); }
   void measure(LoopId loop, Level level, Duration cost);
+  /// What these would have been in memory that had been used before. Only that tells what one more checkpoint costs.
+  Duration warm_pause(LoopId loop, Duration pause);
+  Duration warm_sending(LoopId loop, Duration cost);
   Duration cost(LoopId loop, Level level) { return prices_[loop].spread(level).value; }
 
   /// Whether every checkpoint of the loop can be durable: that costs next to nothing, or no more than quick ones did.

@@ -15,6 +15,8 @@ constexpr Duration kLeastTimeToASecondFault = std::chrono::seconds(30);
 constexpr Duration kAssumedLifeOfAMachine = std::chrono::hours(10), kLeastTimeToAFirstFault = std::chrono::minutes(10);
 /// Each checkpoint also costs the scheduler a write.
 constexpr Duration kShortestSavedLoop = std::chrono::milliseconds(50);
+/// A move waits for the second copies of a checkpoint that is as quick as this.
+constexpr Duration kNegligiblePause = std::chrono::milliseconds(250);
 
 /// Those that another loop follows in the same frame. No checkpoint of that one skips them.
 std::vector<LoopId> followed_loops(const CompiledPlan& plan) {
@@ -89,7 +91,7 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
   const Instant now = context_.now();
   meet_build(plan.get());
   unreachable_.clear();
-  attempt_ = {number, std::move(plan), std::move(workers), transfers_begun_};
+  attempt_ = {number, std::move(plan), std::move(workers)};
   CheckpointOrders orders{.resumes = choose_resumes()};
   if (orders.resumes.empty() && transfers_.empty()) detail().early_values = {};
   if (detail().quick_checkpoints.empty()) detail().durable_at = executed();
@@ -313,7 +315,9 @@ void CheckpointKeeper::add(CheckpointLedger::Gathered gathered, bool is_last) {
   std::set<CheckpointName> in_transfer;
   for (const auto& [claim, transfer] : transfers_) in_transfer.insert(transfer.checkpoint.name);
   note_span(detail(), name, gathered.span, in_transfer);
-  budget_->measure_pause(name.loop, gathered.pause);
+  const bool is_fresh = attempt_->checkpoints < kInFreshMemory;
+  budget_->measure_pause(name.loop, is_fresh ? budget_->warm_pause(name.loop, gathered.pause) : gathered.pause);
+  attempt_->checkpoints += gathered.is_spare ? 0 : 1;
   if (is_last) attempt_->last = name;
   if (gathered.is_spare && !is_last) return keep_spare(std::move(checkpoint));
   if (covers(detail().checkpoints, name)) return settle(checkpoint, Level::durable, open);
@@ -422,16 +426,41 @@ void CheckpointKeeper::pause(Level level) {
   send_pause(true);
   for (const QuickCheckpoint& quick : latest_quick()) {
     if (quick.counts || covers(detail().checkpoints, quick.name) || is_in_transfer(copy_id(run_, quick, 0))) continue;
-    if (quick.name == attempt_->last && quick.attempt == attempt_->number) {
-      spread(quick, level, {context_.now()});
+    if (is_paused_at(quick)) {
+      level == Level::quick && can_hand_over(quick) ? hand_over() : spread(quick, level, {context_.now()});
     } else if (level == Level::durable || !start(quick, level)) {
       start(quick, Level::durable);
     }
   }
 }
 
+bool CheckpointKeeper::is_paused_at(const QuickCheckpoint& quick) const {
+  return attempt_ && quick.name == attempt_->last && quick.attempt == attempt_->number;
+}
+
+/// The one before must stay beside it, until the next attempt has replaced both.
+bool CheckpointKeeper::can_hand_over(const QuickCheckpoint& last) {
+  const LoopId loop = last.name.loop;
+  return budget_->cost(loop, Level::quick) > kNegligiblePause &&
+         std::ranges::none_of(attempt_->workers, &Worker::is_leaving) &&
+         choose_partners(context_, run_, senders_of(loop), [](const protocol::CopyId& /*id*/) { return false; });
+}
+
+void CheckpointKeeper::hand_over() {
+  attempt_->hand_over = Current::HandOver::being_recorded;
+  save([this, paused_at = attempt_->paused_at](bool /*saved*/) {
+    if (!attempt_ || attempt_->paused_at != paused_at) return;
+    attempt_->hand_over = Current::HandOver::ready;
+    context_.admission_due = true;
+  });
+}
+
 void CheckpointKeeper::end_pause() {
   if (std::exchange(attempt_->paused_at, std::nullopt)) send_pause(false);
+  if (std::exchange(attempt_->hand_over, Current::HandOver::none) == Current::HandOver::none) return;
+  // Its loop takes no other until it is settled.
+  const auto last = std::ranges::find_if(detail().quick_checkpoints, std::bind_front(&CheckpointKeeper::is_paused_at, this));
+  if (last != detail().quick_checkpoints.end()) spread(QuickCheckpoint(*last), Level::quick, {context_.now()});
 }
 
 void CheckpointKeeper::want_checkpoints() {

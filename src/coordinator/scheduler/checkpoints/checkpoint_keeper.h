@@ -77,7 +77,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
 
   /// Has every loop take a checkpoint as soon as it can.
   void want_checkpoints();
-  /// Halts the attempt at its last checkpoint, and sends that on its way to this level.
+  /// Halts the attempt at its last checkpoint, and sends that on its way to this level. A large quick one is only put
+  /// on record, unless a holder is leaving: until the next counts, a fault costs what it would have without the move.
   void pause(Level level);
   void end_pause();
 
@@ -115,6 +116,9 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void append_chunks(std::vector<store::ChunkRef>& chunks) const;
 
  private:
+  /// So many of an attempt's checkpoints may touch fresh pages, which later ones reuse.
+  static constexpr uint64_t kInFreshMemory = 2;
+
   /// When a loop's next checkpoint is due.
   struct Spacing {
     Instant from;
@@ -125,7 +129,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     uint32_t number = 0;
     PlanPtr plan;
     std::vector<Worker*> workers;
-    uint64_t earlier_transfers = 0;
+    uint64_t checkpoints = 0;             ///< That it has taken, but for spare ones.
     uint64_t most_on_a_machine = 0;       ///< Of one loop's state.
     std::map<LoopId, int64_t> ungrouped;  ///< See `ungrouped_loops`.
     std::map<LoopId, Spacing> spacings;
@@ -133,6 +137,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     Instant next_wish;  ///< For a fresh checkpoint.
     std::optional<runtime::CheckpointName> last;
     std::optional<Instant> paused_at;
+    /// The next attempt is to read the last checkpoint from where it was taken.
+    enum class HandOver : uint8_t { none, being_recorded, ready } hand_over = HandOver::none;
     UnderWay under_way;  ///< It was last noted at this age.
     Duration age{};
     Duration longest_unstored{};
@@ -196,6 +202,9 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void spread(const QuickCheckpoint& checkpoint, Level level, const Open& open);
   void settle(const QuickCheckpoint& checkpoint, Level level, const Open& open);
   void send_pause(bool is_paused);
+  bool is_paused_at(const QuickCheckpoint& quick) const;
+  bool can_hand_over(const QuickCheckpoint& last);
+  void hand_over();
   void drop_unwanted();
 
   bool is_settled(const QuickCheckpoint& quick) const;

@@ -232,7 +232,9 @@ Whereabouts CheckpointKeeper::whereabouts_for(Asker asker) const {
   Whereabouts at{.now = context_.now(), .detail = detail(), .cannot_record = !detail_->trouble().empty()};
   const bool is_all_recorded = unrecorded_after_ != detail_->times_written();
   for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
-    at.quick.push_back({quick, holding_of(quick), is_settled(quick), is_in_transfer(copy_id(run_, quick, 0)),
+    const bool is_being_recorded = is_paused_at(quick) && attempt_->hand_over == Current::HandOver::being_recorded;
+    at.quick.push_back({quick, holding_of(quick), is_settled(quick),
+                        is_being_recorded || is_in_transfer(copy_id(run_, quick, 0)),
                         quick.counts && (is_all_recorded || is_on_record(quick))});
   }
   for (const auto& [claim, transfer] : transfers_) {

@@ -14,8 +14,6 @@ constexpr Duration kNoPartnersFor = std::chrono::minutes(1);
 constexpr Duration kJustBegun = std::chrono::milliseconds(250);
 /// Smaller copies count as a part of one.
 constexpr double kBytesOfAWholeWriter = 1 << 20;
-/// What fresh memory adds to the cost of a machine's copy, for each byte.
-constexpr double kFreshMemoryNs = 2;
 /// All ranks wait for those that send, so mending more than one in so many costs as much as a fresh checkpoint.
 constexpr size_t kRanksForAMendedOne = 3;
 /// Heartbeats and other runs share the link.
@@ -169,9 +167,8 @@ void CheckpointKeeper::hear(const Worker& sender, protocol::CopySpread spread) {
   }
   transfer.awaited.erase(awaited);
   Duration cost = from_seconds(to_seconds(spread.cost) * transfer.waves);
-  // Up to half the cost of the first two is fresh memory, which later ones reuse.
-  if (transfer.level == Level::quick && attempt_ && transfers_begun_ <= attempt_->earlier_transfers + 2)
-    cost -= std::min(cost / 2, from_seconds(1e-9 * kFreshMemoryNs * static_cast<double>(attempt_->most_on_a_machine)));
+  if (transfer.level == Level::quick && attempt_ && budget_ && attempt_->checkpoints <= kInFreshMemory)
+    cost = budget_->warm_sending(transfer.checkpoint.name.loop, cost);
   transfer.cost = std::max(transfer.cost, cost);
   if (spread.outcome == no_room) {
     // The next one is worth more than a second to fall back on.

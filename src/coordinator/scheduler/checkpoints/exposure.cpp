@@ -75,9 +75,22 @@ double only_in_memory(const RunDetail& detail) {
   return std::ranges::all_of(detail.exposure.inherited, is_durable) ? 0 : detail.exposure.inherited_seconds;
 }
 
+/// A checkpoint that is unsaved puts at risk only what was done since one before it that isn't.
 double unsaved_earlier_work(const RunDetail& detail, const Weakened& unsaved) {
-  const auto is_unsaved = [&](const CheckpointName& name) { return unsaved.contains(name); };
-  return std::ranges::any_of(detail.exposure.inherited, is_unsaved) ? detail.exposure.inherited_seconds : 0;
+  const double all = detail.exposure.inherited_seconds;
+  double seconds = 0;
+  for (const CheckpointName& name : detail.exposure.inherited) {
+    if (!unsaved.contains(name)) continue;
+    const auto own = std::ranges::find(detail.quick_checkpoints, name, &QuickCheckpoint::name);
+    if (own == detail.quick_checkpoints.end()) return all;
+    double since_older = all;
+    for (const QuickCheckpoint& older : detail.quick_checkpoints) {
+      if (same_instance(name, older.name) && supersedes(name, older.name) && !unsaved.contains(older.name))
+        since_older = std::min(since_older, std::max(0.0, own->executed - older.executed));
+    }
+    seconds += since_older;
+  }
+  return std::min(seconds, all);
 }
 
 bool loses_earlier_work(const RunDetail& detail) {

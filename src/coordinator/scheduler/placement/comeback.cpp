@@ -82,11 +82,17 @@ std::vector<const Worker*> Comeback::doubted(Instant since) const {
   std::vector<const Worker*> doubted;
   if (now >= since + kLongestDoubt) return doubted;
   std::set<const Machine*> struck;
-  for (const Worker* lost : last_crew()) {
-    if (!was_lost(*lost, since) || !struck.insert(lost->machine).second) continue;
-    std::ranges::copy_if(lost->machine->workers, std::back_inserter(doubted), [&](const Worker* worker) {
-      return worker->connected() && !worker->suspect(now) && worker->heard < since;
-    });
+  const auto is_unheard = [&](const Worker* worker) {
+    return worker->connected() && !worker->suspect(now) && worker->heard < since;
+  };
+  const RunRecord& record = context_.registry.at(run_);
+  const bool has_failed = !record.failures.empty() && record.failures.back().attempt == record.attempts;
+  for (const Worker* worker : last_crew()) {
+    if (was_lost(*worker, since) && struck.insert(worker->machine).second)
+      std::ranges::copy_if(worker->machine->workers, std::back_inserter(doubted), is_unheard);
+    // Its peers may have learnt sooner than the scheduler that its machine has lost power.
+    if (has_failed && record.failures.back().worker == worker->hello.id && is_unheard(worker))
+      doubted.push_back(worker);
   }
   return doubted;
 }

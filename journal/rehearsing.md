@@ -69,7 +69,7 @@ The last export gives each count a stand-in, which raises when it is read. [Some
 | --- | --- | --- |
 | Under `except` | A trace function notes each error in the program's frames. One that the real calls didn't have is a refusal. | Raising a `BaseException`, or noting uses in the stand-in: Python itself raises for `n >> 6` or `table[n]`, and NumPy and `logging` probe and catch harmlessly. |
 | As a text | The source must show that the text goes only to a message, through variables, results and the user's own functions. | A subclass of `str`: an f-string gives a plain one. Refusing every text: that is every message. |
-| A progress bar's `n` | For that call, the tool's class gives the program a stand-in for each public number that changed. | Replacing the bar, or the number in it: the bar compares its own numbers. |
+| A progress bar's `n` | For that call, each variable that changed holds a stand-in, and the tool's class gives the real value to the tool's own code. | Replacing the bar: it compares its own numbers. A stand-in from the class alone: [`vars` passed that](bugs/torch_count_among_a_tools_variables.md). |
 | `os.environ`, an object's class | Compared around each call. A change in every call is refused, and a set-up is not. | A stand-in: there is no place to put one. |
 
 A text that is kept in an attribute is refused though nothing may read it, since any code could.
@@ -101,16 +101,17 @@ A reader who hadn't written the above (a model) was asked whether state on a dis
 | Behind a standard tool's method, as in `Semaphore.acquire`, `csv.DictReader` or a progress bar's `format_dict` | Mended. Such a tool is written in Python, so its attributes show that a call has changed it. The tracer then counts each answer that the program doesn't drop or print as a read. A lock that is released, or a pool that only its own threads change, stays as it was. |
 | A file that each call reads and changes | Mended for Python's `open`. A log is only written, a table is only read, and a scratch file is emptied first. |
 | An iterator's end, a full queue or a zero divisor, under `except` | Mended. The stand-in never raises, so its use counts as a read wherever the program may catch such an error. |
-| Any other state on a disk, and state in compiled code or in the settings of PyTorch, NumPy and `logging` | No fix. See below. |
+| A logger's level | Mended, after a second reader found that Python does show it. Loggers count as tools. |
+| Any other state on a disk, and state in compiled code or in libraries' other settings | No fix. See below. |
 
 ## Still unseen
 
-These show only if the second call differs from the first. A file's `tell`, a SQLite table, a logger's level and `vars(bar)` each have a test that is expected to fail.
+These show only if the second call differs from the first. A file's `tell`, a SQLite table and a setting of `decimal` each have a test that is expected to fail.
 
 The import sees only that a call went out and what came back. For any number of calls, a counter that acts later gives the same answers as a query that never changes.
 So no test of finitely many calls tells them apart, and refusing them all would refuse every program that calls NumPy, a tokenizer or the file system. Audit hooks report an `open`, but not `tell`, `stat` or what compiled code does.
 The reader agrees. More entry points could be watched one by one, such as `os.stat`, but no list of them ends.
-A progress bar's count that is read as `vars(bar)["n"]` is missed too, since only its attribute has a stand-in.
+A second reader (a model) agrees, except for a logger's level. Watching `os.stat` of a file that a call appends to would refuse every log that writes its header `if not path.exists()`. SQLite's `total_changes` would show one connection's writes, but not those of one that a call opens.
 
 A test of a type within a loop's body is Dynamo's to answer, as in an eager call.
 

@@ -27,7 +27,7 @@ Line connect(const Address& address, const Credentials& credentials, const std::
   const ChannelHandlers handlers{
       .on_close = [dialling](const Error& why) { dialling->closed.set_value(why); },
       .on_open = [dialling] { dialling->line = std::make_unique<BulkLine>(*dialling->channel); }};
-  loop::run_and_wait([&] { dialling->channel = Channel::connect(address, credentials, handlers); });
+  loop::run_and_wait([&] { dialling->channel = Channel::connect(address, credentials, handlers, {.unpaced = true}); });
   const absl::Cleanup hang_up = [&] { dialling->channel->close(); };
   while (closed.wait_for(BulkLine::kTick) != std::future_status::ready) {
     if (is_silent(dialling->channel->last_moved()))

@@ -92,9 +92,13 @@ class IncomingCall final : public BulkCall {
 class BulkServer::Impl {
  public:
   Impl(const Address& address, const Credentials& credentials, Handler handler)
-      : handler_(std::move(handler)), server_(std::in_place, address, credentials, [this](const auto& channel) {
-          return ChannelHandlers{.on_open = [this, channel] { watch(std::make_shared<BulkLine>(*channel)); }};
-        }) {}
+      : handler_(std::move(handler)),
+        server_(
+            std::in_place, address, credentials,
+            [this](const auto& channel) {
+              return ChannelHandlers{.on_open = [this, channel] { watch(std::make_shared<BulkLine>(*channel)); }};
+            },
+            ChannelLimits{.unpaced = true}) {}
 
   ~Impl() {
     server_.reset();

@@ -20,6 +20,7 @@ struct ChannelLimits {
   size_t max_queued_bytes = size_t{512} << 20;  ///< Given to `send`, and not yet taken by the network.
   Duration handshake_timeout = std::chrono::seconds(10);
   bool impatient = false;  ///< See `end_if_unreachable`. An `RpcClient` always is.
+  bool unpaced = false;    ///< See `avoid_pacing`.
 };
 
 enum class Direction : bool { in, out };

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "net/connection.h"
+#include "net/pacing.h"
 
 namespace loomsplit::net {
 
@@ -19,6 +20,7 @@ class ChannelServer::Impl {
   void listen(const Address& address) {
     credentials_.check_may_listen(address);
     accepting_.emplace(address, [this](Descriptor socket) { add(std::move(socket)); });
+    if (limits_.unpaced) avoid_pacing(accepting_->fd());
   }
 
   void stop() {

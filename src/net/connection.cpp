@@ -45,7 +45,7 @@ void Connection::start_connector() {
   guarded([this] {
     start_deadline();
     send_in_handshake(handshake_.greeting());
-    if (const auto endpoint = resolve_at_once(peer_)) return attach(start_connecting(*endpoint));
+    if (const auto endpoint = resolve_at_once(peer_)) return attach(start_connecting(*endpoint, limits_.unpaced));
     std::thread([this, self = shared_from_this()] {
       try {
         const Endpoint endpoint = resolve(peer_, limits_.handshake_timeout);
@@ -53,7 +53,7 @@ void Connection::start_connector() {
           const std::lock_guard lock(mutex_);
           looked_up_ = endpoint;
         }
-        loop::post([this, self, endpoint] { guarded([&] { attach(start_connecting(endpoint)); }); });
+        loop::post([this, self, endpoint] { guarded([&] { attach(start_connecting(endpoint, limits_.unpaced)); }); });
       } catch (const std::exception& error) {
         close_soon(Error(ErrorKind::unavailable, error.what()));
       }

@@ -50,6 +50,7 @@ class AcceptLoop {
   ~AcceptLoop();
 
   const Address& address() const { return listener_.address; }
+  int fd() const { return listener_.socket.get(); }
 
  private:
   void accept_waiting();

@@ -17,6 +17,7 @@
 #include "base/sleep.h"
 #include "base/system.h"
 #include "net/local_user.h"
+#include "net/pacing.h"
 
 namespace loomsplit::net {
 namespace {
@@ -234,9 +235,10 @@ void discard_unsent_at_close(int socket) {
   ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
-Descriptor start_connecting(const Endpoint& endpoint) {
+Descriptor start_connecting(const Endpoint& endpoint, bool unpaced) {
   Descriptor socket = open_socket(endpoint);
   tune(socket);
+  if (unpaced) avoid_pacing(socket.get());
   // Without this, a connection that happened to get a restarting server's port would keep the server from listening.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (::connect(socket.get(), raw(endpoint), endpoint.size) != 0 && errno != EINPROGRESS) {

@@ -50,8 +50,8 @@ Address local_address(const Descriptor& socket);
 /// The next waiting connection, or an empty descriptor if there is none. Throws if descriptors have run out.
 Descriptor accept_from(const Listener& listener);
 
-/// Starts to connect. `Stream::handshake` finishes it.
-Descriptor start_connecting(const Endpoint& endpoint);
+/// Starts to connect. `Stream::handshake` finishes it. For `unpaced`, see `avoid_pacing`.
+Descriptor start_connecting(const Endpoint& endpoint, bool unpaced = false);
 
 /// Makes the connection fail once the other machine has taken nothing for 4 s. TCP would double its pauses, and so stay
 /// silent after a cut for as long as the cut lasted. Only for peers that always read.

@@ -341,6 +341,15 @@ TEST_F(WideRun, KeepsItsPriceThroughALoss) {
   EXPECT_NEAR(first * 2, std::sqrt(2 * 8 * 30), 1) << "half of the usual, after a failure";
 }
 
+TEST(Budget, TakesFreshMemoryOutOfAPriceButNeverMoreThanThatCouldCost) {
+  CheckpointBudget budget(2s, /*fixed=*/false, {});
+  budget.estimate(kOuter, {.bytes = 1'000'000'000, .most_on_a_machine = 1'000'000'000}, /*byte_ns=*/0);
+  EXPECT_EQ(budget.warm_pause(kOuter, 100ms), 100ms);
+  EXPECT_NEAR(to_seconds(budget.warm_pause(kOuter, 2s)), 0.2, 1e-6);
+  EXPECT_NEAR(to_seconds(budget.warm_sending(kOuter, 2s)), 0.8, 1e-6);
+  EXPECT_NEAR(to_seconds(budget.warm_sending(kOuter, 9s)), 7, 1e-6);
+}
+
 TEST_F(Levels, OneThatIsNotOnRecordLeavesItsWorkAtRisk) {
   submit();
   world_.checkpoint(run_, outer(1));

@@ -483,6 +483,75 @@ TEST_F(Moves, ARunWidensWhenMachinesJoinUnlessItChoseItsWidth) {
   }
 }
 
+/// A run whose checkpoints are slow to reach partners is about to widen.
+class LargeMoves : public Moves {
+ protected:
+  LargeMoves() {
+    for (size_t i = 4; i < 8; ++i) world_.crash(i);
+    world_.copy_bytes = 50 << 20;
+    world_.quick_cost = 1s;
+    world_.durable_cost = 1min;
+    world_.store_slow = true;
+    run_ = world_.submit(heavy(8));
+    takes_checkpoints = false;
+    work(60s);
+    world_.checkpoint(run_, {kOuter, {}, 1});
+    for (size_t i = 4; i < 8; ++i) world_.join(i);
+    work(8s);
+    for (FakeWorker& worker : world_.workers) worker.spreads = false;
+  }
+
+  void reach_checkpoint() { world_.checkpoint(run_, {kOuter, {}, 2}); }
+  int64_t resumed_from() const { return world_.order(run_).resumes.at(0).name.iteration; }
+
+  World& world_ = start(8);
+  RunId run_ = 0;
+};
+
+TEST_F(LargeMoves, WaitForTheRecordButForNoSecondCopy) {
+  world_.hold_saves = true;
+  reach_checkpoint();
+  work(1s);
+  EXPECT_EQ(world_.record(run_).attempts, 1);
+  world_.hold_saves = false;
+  world_.settle();
+  ASSERT_THAT(world_.crew(run_), SizeIs(8));
+  EXPECT_EQ(resumed_from(), 2);
+  for (const FakeWorker& worker : world_.workers) EXPECT_THAT(worker.unanswered, IsEmpty());
+  work(1s);
+  EXPECT_NEAR(world_.view(run_).work_at_risk->any, 10, 1.5) << "since the one before";
+}
+
+TEST_F(LargeMoves, FallBackOnTheCheckpointBeforeIfAHolderIsLost) {
+  reach_checkpoint();
+  ASSERT_EQ(world_.record(run_).attempts, 2);
+  world_.crash(1);
+  work(1s);
+  EXPECT_EQ(resumed_from(), 1);
+}
+
+TEST_F(LargeMoves, GoOnFromTheirCheckpointUnderTheNextScheduler) {
+  reach_checkpoint();
+  ASSERT_EQ(world_.record(run_).attempts, 2);
+  world_.replace_scheduler();
+  for (size_t i = 0; i < 8; ++i) world_.join(i);
+  world_.pass(3s);
+  EXPECT_EQ(resumed_from(), 2);
+}
+
+TEST_F(LargeMoves, SettleTheirCheckpointIfTheyAreCalledOff) {
+  world_.hold_saves = true;
+  reach_checkpoint();
+  world_.crash(7);
+  world_.hold_saves = false;
+  world_.settle();
+  EXPECT_THAT(world_.workers[0].paused, IsEmpty());
+  const size_t settled = world_.workers[0].settled.size();
+  world_.finish_writes();
+  EXPECT_THAT(world_.workers[0].settled, SizeIs(settled + 1));
+  EXPECT_EQ(world_.record(run_).attempts, 1);
+}
+
 TEST_F(Moves, ARunThatHasStoppedToWidenNeedsNoCompilerThoughTheClusterChanges) {
   World& world = start(9);
   for (size_t i = 2; i < 9; ++i) world.crash(i);

@@ -1,5 +1,9 @@
 #include "net/bulk.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <filesystem>
 #include <latch>
 
 #include "base/parallel.h"
@@ -59,6 +63,27 @@ TEST(BulkCalls, KeepTheirConnectionThroughARefusalAndARest) {
   std::this_thread::sleep_for(300ms);
   EXPECT_EQ(ask(client, tunnel.address(), "", "later"), "later");
   EXPECT_EQ(tunnel.accepted, 1);
+}
+
+TEST(BulkCalls, AreNotPacedAtEitherEnd) {
+  const BulkServer server(kAnyPort, kPlain, echo);
+  BulkClient client(kPlain, kPatience);
+  ask(client, server.address(), "", "x");
+  std::vector<std::string> algorithms;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int fd = std::stoi(entry.path().filename());
+    sockaddr_in own{}, peer{};
+    socklen_t size = sizeof own;
+    if (::getsockname(fd, reinterpret_cast<sockaddr*>(&own), &size) != 0 || own.sin_family != AF_INET ||
+        ::getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &size) != 0 ||
+        (ntohs(own.sin_port) != server.address().port && ntohs(peer.sin_port) != server.address().port))
+      continue;
+    std::array<char, 32> name{};
+    ::getsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, name.data(), &(size = name.size() - 1));
+    algorithms.emplace_back(name.data());
+  }
+  ASSERT_EQ(algorithms.size(), 2);
+  for (const std::string& name : algorithms) EXPECT_FALSE(name.starts_with("bbr")) << name;
 }
 
 TEST(BulkCalls, FailOnAReplyOfAnotherSize) {

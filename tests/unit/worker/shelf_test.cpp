@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "protocol/passes.h"
 #include "unit/worker/mock_host.h"
 #include "worker/copy.h"
@@ -27,6 +29,69 @@ TEST(Shelf, EndsAWriteOnceItsCopyIsDroppedOrALaterTryBegins) {
   EXPECT_EQ(shelf.spread({id, 1}).outcome, CopySpread::Outcome::failed);
   meanwhile = [&] { shelf.drop(id); };
   EXPECT_EQ(shelf.spread({id, 3}).outcome, CopySpread::Outcome::failed);
+}
+
+/// One value of 64 bytes, which a saved box begins with.
+class Restart : public testing::Test {
+ protected:
+  Restart() {
+    std::iota(state.begin(), state.end(), '0');
+    plan::Frame& frame = plan.frames.emplace_back(plan::Frame{.id = plan::frame_of(0)});
+    frame.slots.push_back({.bytes = 64});
+    frame.carried.push_back({.param = 0, .part = {.box = {{0}, {64}}}});
+    ON_CALL(host, allocate).WillByDefault([this](uint64_t bytes) {
+      return allocated = std::make_shared<CheckpointCopy>(memory, bytes);
+    });
+    ON_CALL(host, call_shelf).WillByDefault([this](const auto&, const net::BulkRequest& request, const auto&) {
+      state.copy(request.reply.data(), request.reply.size(), std::accumulate(reads.begin(), reads.end(), size_t{0}));
+      reads.push_back(request.reply.size());
+      return Duration();
+    });
+  }
+
+  runtime::Resume::Value resume(int64_t saved) {
+    const auto bytes = static_cast<uint64_t>(saved);
+    protocol::HeldPieces held{.copy = id};
+    held.bytes = bytes;
+    held.shelves.emplace_back();
+    held.pieces.push_back({.box = {{0}, {saved}}, .bytes = bytes});
+    const runtime::Resume::Value value = shelf.resume(plan, {.held = {held}}, false).carried.at(0);
+    EXPECT_EQ(ByteView(value.data.get(), value.bytes), ByteView(state).substr(0, 64));
+    return value;
+  }
+
+  Bytes state = Bytes(72, '\0');
+  plan::WorkerPlan plan;
+  testing::NiceMock<MockHost> host;
+  InputCache memory{1 << 20};
+  Shelf shelf{host, {}, {.shelf_read_bytes = 2}};
+  const protocol::CopyId id{{1, 1}};
+  std::shared_ptr<CheckpointCopy> allocated;
+  std::vector<size_t> reads;
+};
+
+TEST_F(Restart, UsesItsOwnCopyWhereItLiesThoughThatIsDropped) {
+  state.copy(host.allocate(64)->span().data(), 64);
+  const char* const place = allocated->view().data();
+  shelf.add_taken(id, std::move(allocated));
+  const runtime::Resume::Value value = resume(64);
+  shelf.drop(id);
+  EXPECT_EQ(static_cast<const void*>(value.data.get()), place);
+  EXPECT_EQ(value.data[63], state[63]);
+}
+
+TEST_F(Restart, FetchesAWholeCopyIntoACheckpointsMemoryInReadsThatGrow) {
+  const runtime::Resume::Value value = resume(64);
+  EXPECT_EQ(static_cast<const void*>(value.data.get()), allocated->view().data());
+  EXPECT_THAT(reads, testing::ElementsAre(2, 4, 8, 16, 16, 16, 2));
+}
+
+TEST_F(Restart, TakesOnlyItsPartOfALargerCopyAndInSmallReadsOnASlowLink) {
+  Instant now;
+  ON_CALL(host, now).WillByDefault([&] { return now += std::chrono::seconds(1); });
+  resume(72);
+  EXPECT_EQ(allocated, nullptr);
+  EXPECT_EQ(reads, std::vector<size_t>(32, 2));
 }
 
 /// A write that was sent, and that arrives when the test says so.

@@ -427,7 +427,7 @@ void CheckpointKeeper::pause(Level level) {
   for (const QuickCheckpoint& quick : latest_quick()) {
     if (quick.counts || covers(detail().checkpoints, quick.name) || is_in_transfer(copy_id(run_, quick, 0))) continue;
     if (is_paused_at(quick)) {
-      level == Level::quick && can_hand_over(quick) ? hand_over() : spread(quick, level, {context_.now()});
+      level == Level::quick&& can_hand_over(quick) ? hand_over() : spread(quick, level, {context_.now()});
     } else if (level == Level::durable || !start(quick, level)) {
       start(quick, Level::durable);
     }
@@ -459,7 +459,8 @@ void CheckpointKeeper::end_pause() {
   if (std::exchange(attempt_->paused_at, std::nullopt)) send_pause(false);
   if (std::exchange(attempt_->hand_over, Current::HandOver::none) == Current::HandOver::none) return;
   // Its loop takes no other until it is settled.
-  const auto last = std::ranges::find_if(detail().quick_checkpoints, std::bind_front(&CheckpointKeeper::is_paused_at, this));
+  const auto last =
+      std::ranges::find_if(detail().quick_checkpoints, std::bind_front(&CheckpointKeeper::is_paused_at, this));
   if (last != detail().quick_checkpoints.end()) spread(QuickCheckpoint(*last), Level::quick, {context_.now()});
 }
 

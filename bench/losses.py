@@ -7,6 +7,7 @@ it with an undisturbed run's. Workers tell of their iterations twice a second, w
 """
 
 import argparse
+import math
 import time
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -23,6 +24,8 @@ ls: Any = loomsplit
 
 POLL_SECONDS = 0.05
 SECONDS_BETWEEN_LOSSES = 600
+#: Of `CheckpointBudget`: what a run earns for quick checkpoints, and their shortest interval.
+QUICK_SHARE, LEAST_INTERVAL = 0.02, 2
 #: A checkpoint is taken to slow the iterations from this long before its own until this long after it is listed.
 MARGIN_SECONDS = 0.6
 
@@ -83,7 +86,7 @@ class Follower:
 
     def pace(self, begin: float, end: float) -> float:
         first, last = np.interp([begin, end], self.times, self.iterations)
-        return float(last - first) / (end - begin) if end > begin else float("nan")
+        return float(last - first) / (end - begin) if end > begin else math.nan
 
     def _note_ends(self, status: dict[str, Any]) -> None:
         for end in sorted(status["failures"] + status["moves"], key=lambda end: int(end["attempt"])):
@@ -120,20 +123,41 @@ def _shape_of(report: dict[str, Any]) -> str:
     return f"as {len(report['teams'])} teams of {len(report['workers'])} workers on {len(machines)} machines"
 
 
-def cost_of_checkpoints(seen: Follower, until: float) -> float:
-    """Their share of the time. Each is compared with the seconds around it, since the machines' pace drifts."""
+@dataclass
+class Price:
+    """Of the mean checkpoint."""
+
+    cost: float = math.nan
+    counts_after: float = math.nan
+    share: float = math.nan  # Of the time, at the interval that they had.
+
+
+def price_of_checkpoints(seen: Follower, until: float) -> Price:
+    """Each is compared with the seconds around it, since the machines' pace drifts."""
     spans = [(float(np.interp(iteration, seen.iterations, seen.times)) - MARGIN_SECONDS, listed + MARGIN_SECONDS)
              for iteration, listed in sorted(seen.checkpoints.items()) if listed + MARGIN_SECONDS < until]
     edges = [seen.times[0], *(edge for span in spans for edge in span), until]
-    costs = []
+    costs, delays = [], []
     for index, (begin, end) in enumerate(spans):
         before, after = edges[2 * index], min(edges[2 * index + 3], end + begin - edges[2 * index])
         if before < begin and end < after:
             around = (seen.pace(before, begin) * (begin - before) + seen.pace(end, after) * (after - end))
             costs.append((end - begin) * (1 - seen.pace(begin, end) * (begin - before + after - end) / around))
+            delays.append(end - begin - 2 * MARGIN_SECONDS)
             print(f"  the checkpoint at {begin + MARGIN_SECONDS - edges[0]:.1f} s counted after "
-                  f"{end - begin - 2 * MARGIN_SECONDS:.1f} s, and cost {costs[-1]:.2f} s")
-    return float(np.mean(costs)) * len(spans) / (spans[-1][0] - edges[0]) if costs else float("nan")
+                  f"{delays[-1]:.1f} s, and cost {costs[-1]:.2f} s")
+    if not costs:
+        return Price()
+    cost = float(np.mean(costs))
+    return Price(cost, float(np.mean(delays)), cost * len(spans) / (spans[-1][0] - edges[0]))
+
+
+def useful_with_rare_losses(price: Price, stall: float) -> tuple[float, float]:
+    """The scheduler's interval at that rate of faults, and the useful share. The work at risk follows from it."""
+    cost = max(price.cost, 0.01)  # Noise can make it negative.
+    interval = min(max(cost / QUICK_SHARE, LEAST_INTERVAL), math.sqrt(2 * cost * SECONDS_BETWEEN_LOSSES))
+    lost = interval / 2 + price.counts_after + stall
+    return interval, (1 - cost / interval) * (1 - lost / SECONDS_BETWEEN_LOSSES)
 
 
 def summarise(seen: Follower) -> None:
@@ -143,14 +167,16 @@ def summarise(seen: Follower) -> None:
     laps = [seen.pace(at, at + 1.5) for at in np.arange(began, stalls[0] - 1.5, 1.5)]
     unsaved = max(undisturbed, float(np.median(laps or [0])))
     print(f"undisturbed: {undisturbed:.2f} iterations a second, and {unsaved:.2f} in the median lap")
-    spent = cost_of_checkpoints(seen, stalls[0])
-    print(f"checkpoints cost {spent:.1%}, and at most {seen.most_at_risk:.1f} s were at risk")
+    price, beyond_risk = price_of_checkpoints(seen, stalls[0]), []
+    print(f"checkpoints cost {price.share:.1%}, and at most {seen.most_at_risk:.1f} s were at risk")
     for each, until in zip(seen.interruptions, stalls[1:]):
         print(f"at {each.stalled - began:.1f} s, {len(each.causes)} restart(s): {'; '.join(each.causes)}")
         if not each.back:
             continue
         risk, back = max(0, each.iteration - each.resumed_from) / before, each.back - each.noticed
         before = seen.pace(each.back, until)
+        if each.is_loss:
+            beyond_risk.append(each.back - each.stalled - risk)
         print(f"  noticed after {each.noticed - each.stalled:.1f} s, with {risk:.1f} s at risk; iterating "
               f"{each.iterating - each.noticed:.1f} s later, and back after {back:.1f} = risk + {back - risk:.1f} s\n"
               f"  then at {before / undisturbed:.0%} of the pace, {each.shape}")
@@ -159,8 +185,12 @@ def summarise(seen: Follower) -> None:
     if losses:
         cost = (1 - useful) * (ended - began) / losses
         share = 1 - cost / SECONDS_BETWEEN_LOSSES
-        print(f"a loss cost {cost:.1f} s. One in {SECONDS_BETWEEN_LOSSES} s would leave {share:.1%}, "
-              f"or {share * (1 - spent):.1%} with the checkpoints")
+        print(f"a loss cost {cost:.1f} s. With checkpoints as often as here, one in {SECONDS_BETWEEN_LOSSES} s would "
+              f"leave {share:.1%}, or {share * (1 - price.share):.1%} with their cost")
+    if beyond_risk and not math.isnan(price.cost):
+        interval, share = useful_with_rare_losses(price, stall := float(np.mean(beyond_risk)))
+        print(f"at that rate they would come every {interval:.0f} s. With a stall of {stall:.1f} s for each loss, that "
+              f"leaves {share:.1%}, before any durable checkpoint")
 
 
 def main() -> None:

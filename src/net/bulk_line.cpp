@@ -31,7 +31,7 @@ BulkLine::BulkLine(Channel& channel) : stream_(dynamic_cast<Connection&>(channel
 
 void BulkLine::write(std::initializer_list<ByteView> parts, const StillWanted& look_up) {
   last_moved_ = Clock::now();
-  heed_losses();
+  allow_pacing_if_lossy(fd());
   hold_back_short_packets(fd(), true);
   for (ByteView part : parts) {
     while (!part.empty()) {
@@ -64,15 +64,13 @@ Duration BulkLine::time_in_queues() const {
   return std::chrono::microseconds(std::max<int64_t>(steady_us, 0));
 }
 
-void BulkLine::heed_losses() { is_lossy_ = is_lossy_ || allow_pacing_if_lossy(fd()); }
-
 void BulkLine::advance(const Transfer& transfer, const StillWanted& look_up) {
   const bool can_go_on = transfer.wait == Wait::none || is_ready(fd(), transfer.wait, kTick);
   const Instant now = Clock::now();
   if (can_go_on) last_moved_ = now;
   if (now < next_tick_) return;
   next_tick_ = now + kTick;
-  heed_losses();
+  allow_pacing_if_lossy(fd());
   const Traffic before = std::exchange(traffic_, traffic_of(fd()));
   if (traffic_.delivered != before.delivered || traffic_.received_past_gaps != before.received_past_gaps ||
       traffic_.bytes_received != before.bytes_received)

@@ -51,10 +51,8 @@ class BulkLine {
 
  private:
   void advance(const Transfer& transfer, const StillWanted& look_up);
-  void heed_losses();
 
   Stream stream_;
-  bool is_lossy_ = false;
   Traffic traffic_;  ///< At the last tick.
   Instant last_moved_ = Clock::now();
   Instant next_tick_ = last_moved_ + kTick;

@@ -9,6 +9,7 @@
 #include "base/ticks.h"
 #include "net/handshake_turns.h"
 #include "net/local_user.h"
+#include "net/pacing.h"
 
 namespace loomsplit::net {
 namespace {
@@ -259,6 +260,7 @@ void Connection::watch_traffic() {
 }
 
 void Connection::look_at_traffic() {
+  if (limits_.unpaced) allow_pacing_if_lossy(stream_->fd());
   const Traffic before = std::exchange(traffic_, traffic_of(stream_->fd()));
   const bool more_comes = inbox_.is_mid_message() || stream_->holds_unread();
   const bool more_goes = traffic_.has_unsent || send_queue_.bytes() > 0;

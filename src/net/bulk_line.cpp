@@ -31,7 +31,7 @@ BulkLine::BulkLine(Channel& channel) : stream_(dynamic_cast<Connection&>(channel
 
 void BulkLine::write(std::initializer_list<ByteView> parts, const StillWanted& look_up) {
   last_moved_ = Clock::now();
-  allow_pacing_if_lossy(fd());
+  suit_algorithm_to_losses(fd());
   hold_back_short_packets(fd(), true);
   for (ByteView part : parts) {
     while (!part.empty()) {
@@ -70,7 +70,7 @@ void BulkLine::advance(const Transfer& transfer, const StillWanted& look_up) {
   if (can_go_on) last_moved_ = now;
   if (now < next_tick_) return;
   next_tick_ = now + kTick;
-  allow_pacing_if_lossy(fd());
+  suit_algorithm_to_losses(fd());
   const Traffic before = std::exchange(traffic_, traffic_of(fd()));
   if (traffic_.delivered != before.delivered || traffic_.received_past_gaps != before.received_past_gaps ||
       traffic_.bytes_received != before.bytes_received)

@@ -260,7 +260,7 @@ void Connection::watch_traffic() {
 }
 
 void Connection::look_at_traffic() {
-  if (limits_.unpaced) allow_pacing_if_lossy(stream_->fd());
+  if (limits_.impatient) suit_algorithm_to_losses(stream_->fd());  // It must not stand still for long.
   const Traffic before = std::exchange(traffic_, traffic_of(stream_->fd()));
   const bool more_comes = inbox_.is_mid_message() || stream_->holds_unread();
   const bool more_goes = traffic_.has_unsent || send_queue_.bytes() > 0;

@@ -13,8 +13,8 @@
 namespace loomsplit::net {
 namespace {
 
-/// Reno itself causes about a third as many on a full link.
 constexpr int64_t kLeastLosses = 64, kSegmentsForALoss = 50;
+constexpr uint32_t kLeastQueueUs = 5000;
 
 std::string algorithm_of(int socket) {
   std::array<char, 32> name{};
@@ -27,22 +27,26 @@ void set_algorithm(int socket, const std::string& name) {
   ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
 }
 
-}  // namespace
+bool is_bbr(const std::string& name) { return name.starts_with("bbr"); }
 
-void avoid_pacing(int socket) {
-  if (algorithm_of(socket).starts_with("bbr")) set_algorithm(socket, "reno");
+void leave_bbr(int socket) {
+  if (is_bbr(algorithm_of(socket))) set_algorithm(socket, "reno");
 }
 
-void allow_pacing_if_lossy(int socket) {
+}  // namespace
+
+void avoid_pacing(int socket) { leave_bbr(socket); }
+
+void suit_algorithm_to_losses(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   // A machine that stands still for a moment gets repeats of what wasn't lost.
   const int64_t losses = int64_t{info.tcpi_total_retrans} - info.tcpi_dsack_dups;
   if (losses < kLeastLosses || losses * kSegmentsForALoss < info.tcpi_data_segs_out) return;
-  if (algorithm_of(socket) != "reno") return;
+  if (info.tcpi_rtt > info.tcpi_min_rtt + kLeastQueueUs) return leave_bbr(socket);
   const Descriptor fresh(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (const std::string usual = algorithm_of(fresh.get()); usual.starts_with("bbr")) set_algorithm(socket, usual);
+  if (const std::string usual = algorithm_of(fresh.get()); is_bbr(usual)) set_algorithm(socket, usual);
 }
 
 }  // namespace loomsplit::net

@@ -43,8 +43,8 @@ NodeSet::NodeSet(std::vector<NodeRef> nodes, const net::Credentials& credentials
     // One disk must not count as two copies.
     require(names.insert(node.name).second, "two storage nodes are named '{}'", node.name);
     require(addresses.insert(node.address).second, "two storage nodes are at {}", net::to_string(node.address));
-    for (const bool is_for_large : {false, true})
-      clients_.emplace_back(node.address, credentials.towards(node.name), net::ChannelLimits{.unpaced = is_for_large},
+    for (int line = 0; line < 2; ++line)
+      clients_.emplace_back(node.address, credentials.towards(node.name), net::ChannelLimits(),
                             net::Timeouts::standstill);
   }
 }

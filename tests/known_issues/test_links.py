@@ -4,7 +4,7 @@ import re
 import signal
 import time
 
-from issue_support import (Network, churn, elusive_issue, failures, heavy_issue, heavy_promise, iterating, iteration,
+from issue_support import (Network, churn, elusive_issue, failures, heavy_promise, iterating, iteration,
                            known_issue, reach, succeeds, traced)
 from testbed import run, wait_until
 
@@ -38,8 +38,8 @@ def behind_a_slow_link(root, workers, rate):
     return cluster
 
 
-@heavy_issue(300)
-def test_large_outputs_on_one_slow_link_cost_an_attempt(tmp_path):
+@heavy_promise(300)
+def test_large_outputs_on_one_slow_link_cost_no_attempt(tmp_path):
     cluster = behind_a_slow_link(tmp_path, 8, "100mbit")
     job = cluster.admin.submit(ls.trace(lambda x: ls.sin(ls.arange(1 << 25) * x), x=1.0), {"x": 1.0}, workers=8)
     succeeds(job)

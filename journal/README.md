@@ -121,6 +121,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [handshakes.md](handshakes.md) | Why a crowd's handshakes and a slow put failed on a busy machine, and what a handshake costs |
 | [cuts-and-crowds.md](cuts-and-crowds.md) | How a worker tells a cut from a link whose queues are full |
 | [useful-time.md](useful-time.md) | When wide runs take checkpoints, what a loss copies, and what slow links would need |
+| [cheap-losses.md](cheap-losses.md) | Fresh pages, pacing timers and moves: what checkpoints and restarts spent their time on |
 | [one-answer.md](one-answer.md) | One answer to "is it saved?" |
 | [moving-streams.md](moving-streams.md) | How a link leaves a stalled connection without losing a byte |
 | [slow-links.md](slow-links.md) | Waiting, nudges, large packets and control, where each packet costs processor time |

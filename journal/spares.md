@@ -34,6 +34,5 @@ In namespaces, a long run took 19 of 20 machines of one worker. When one was kil
 
 ## Next
 
-- **A move still pauses until every share has a second copy,** which took 25 s and more on slow links. So with a large state, moves come at most every four such pauses, and gain little. With the same plan only the leaver's share has to travel.
 - Workers could report the time that their hosts take. That would need no laps, and no run.
 - A run that gives `workers` for all machines has no spare.

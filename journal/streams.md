@@ -60,7 +60,7 @@ The spare copies and the reads beside inputs weren't timed by themselves.
 ## Wrong guesses
 
 - **That BBR's pacing was half the cost.** With large writes, Reno on the route gave 1.19 s against 1.30.
-- **That a stream could choose Reno once it was open.** On loopback a GiB then took 2.8 to 3.0 processor seconds, against 2.3 to 2.4 with BBR and 2.2 to 2.3 with Reno from the start. The socket probably stays paced. Streams keep the system's choice.
+- **That a stream could choose Reno once it was open.** On loopback a GiB then took 2.8 to 3.0 processor seconds, against 2.3 to 2.4 with BBR and 2.2 to 2.3 with Reno from the start. The socket probably stays paced. Streams kept the system's choice, [until a profile of teams](cheap-losses.md) showed otherwise.
 
 ## Next
 

@@ -103,5 +103,4 @@ The proof must show that a replayed rank sends the same bytes, and that logs and
 - Run `bench.losses` on 64 machines again, and put the measured stretch and share into `fleet_bench uneven`.
 - `SlowdownMeter` never reports under 20% of a transfer's time, which is 2.5 times the true price in `wide`. The first guess also ignores how many cores send.
 - Give the group of a set-up a meaning of its own, so that older checkpoints stay. Then time its plans, and adopt it.
-- A move pauses until every piece has a second copy. With a reserved lineup of the same plan, the newcomer could read from the leaver, and the last checkpoint that counts would cover a fault meanwhile.
 - A checkpoint that the store is already taking isn't mended. In one simulated election that fell together with a loss, none was mended either, and the store took it. That wasn't traced.

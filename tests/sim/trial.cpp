@@ -27,6 +27,8 @@ constexpr uint64_t kMaxHazardOperations = 2000;
 constexpr uint64_t kMaxEvents = 3'000'000;
 constexpr int kMaxWorkers = 20;
 constexpr int kMostGivenDevices = 9;
+/// From this seed on, pieces are cut for machines that lag.
+constexpr uint64_t kWithLags = 4'000'000'000;
 
 partition::LinkCost random_link(Random& random) {
   return {.latency_us = random.among({0.5, 2.0, 10.0, 100.0, 5000.0}),
@@ -51,7 +53,8 @@ class Trial {
         widths_(~seed),
         hazardous_(subject == Subject::loops && seed % 5 == 0),
         endless_(hazardous_ && seed % 10 == 0),
-        is_grouped_(seed % 7 == 3 || seed % 7 == 4) {}
+        is_grouped_(seed % 7 == 3 || seed % 7 == 4),
+        has_lags_(seed >= kWithLags) {}
 
   Outcome run(const GivenProgram* given = nullptr) && {
     try {
@@ -161,14 +164,19 @@ class Trial {
     // So a few workers get the treatment of hundreds.
     if (widths_.chance(0.3)) target.few_workers = widths_.among({2U, 3U, 5U});
     if (!plan_ && widths_.chance(0.4)) target.teams.assign(workers, widths_.among({3U, 16U}));
+    if (has_lags_) {
+      target.speeds.resize(target.machine_count());
+      for (partition::MachineSpeed& speed : target.speeds) speed.pace = random_.among({1.0, 1.0, 0.83, 0.48, 0.16});
+    }
     return target;
   }
 
-  bool is_made_for(const plan::Plan& plan, const partition::Target& target) const {
+  bool is_made_for(const plan::Plan& plan, const partition::Target& target,
+                   const partition::PassWatcher& watch = {}) const {
     const auto encoded = [](const plan::WorkerPlan& worker) { return plan::encode(worker); };
     return std::ranges::equal(plan.workers,
-                              partition::partition(program_.graph, target, known_inputs(program_)).workers, {}, encoded,
-                              encoded);
+                              partition::partition(program_.graph, target, known_inputs(program_), watch).workers, {},
+                              encoded, encoded);
   }
 
   /// The program lacks the loops that the compiler makes, so the reference runs the graph that they first appear in.
@@ -190,9 +198,10 @@ class Trial {
     };
     plan::Plan plan = partition::partition(program_.graph, target, known_inputs(program_), watch);
     partition::verify(plan);
-    size_t chosen = in_pieces.size() - 1;
-    while (chosen > 0 && !is_made_for(plan, low_memory(target, chosen))) --chosen;
-    note_rounds(plan, in_pieces[chosen]);
+    // A try without pipelines may come between, so the graph is that of the compile which gives the plan again.
+    size_t tries = std::min<size_t>(in_pieces.size() - 1, 2);
+    while (tries > 0 && !is_made_for(plan, low_memory(target, tries), watch)) --tries;
+    note_rounds(plan, tries > 0 ? in_pieces.back() : in_pieces.front());
     if (random_.chance(0.05)) expect(is_made_for(plan, target), "plan: the same graph and target give another plan");
     plan_ = std::make_shared<plan::Plan>(std::move(plan));
     note_plan(*plan_, target, outcome_.coverage);
@@ -232,6 +241,7 @@ class Trial {
   const bool hazardous_;
   const bool endless_;
   const bool is_grouped_;
+  const bool has_lags_;
   Program program_;
   Truth truth_;
   std::shared_ptr<const plan::Plan> plan_;

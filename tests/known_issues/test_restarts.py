@@ -32,6 +32,24 @@ def test_machines_run_two_shares_until_a_narrower_plan_is_compiled(tmp_path):
     assert shares <= 3
 
 
+@elusive_issue
+def test_no_checkpoint_saves_the_work_before_the_loop():
+    def program(x, trips):
+        field = ls.arange(1 << 22) * 1e-6 + x
+        for _ in range(200):
+            field = ls.sin(field) + 1
+        return churn(x + field.mean(), trips)
+
+    def at_risk():
+        return job.status()["work_at_risk"]["seconds"]
+
+    with ls.LocalCluster(workers=1) as cluster:
+        job = cluster.submit(*traced(program, 1), checkpoint_every=0.1)
+        reach(lambda: job.status()["checkpoints"])
+        with_set_up = at_risk()
+        assert wait_until(lambda: at_risk() < with_set_up / 4, 2)
+
+
 @known_issue
 def test_restart_stands_still_without_a_scheduler():
     with ls.LocalCluster(workers=2) as cluster:

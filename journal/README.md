@@ -67,6 +67,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [partners.md](partners.md) | No packets between workers that have nothing for each other, and messages that cross once |
 | [weaves.md](weaves.md) | A pipeline's steps as one loop, so that the one pass wins on four cores |
 | [forecast-sums.md](forecast-sums.md) | Foretelling a sum to the last bit, so that CG makes one pass and waits once |
+| [one-write.md](one-write.md) | One write for a message, a forecast's control by its hubs, and exchanges that share their counts |
 | [sums-beside-halos.md](sums-beside-halos.md) | Hiding a Krylov method's halos behind all its sums, and control with one sum |
 | [rounds.md](rounds.md) | Computed indices, in rounds |
 | [relays.md](relays.md) | Known indices between machines |

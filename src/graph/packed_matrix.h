@@ -31,4 +31,7 @@ constexpr int64_t packed_pattern_words(int64_t rows, int64_t entries) {
   return 32 + 18 * slices_of(rows) + entries + entries / 8;
 }
 
+/// Packed entries begin with a header and a word for each slice.
+constexpr int64_t bytes_before_entries(int64_t rows) { return 64 + round_up<int64_t>(4 * slices_of(rows), 64); }
+
 }  // namespace loomsplit

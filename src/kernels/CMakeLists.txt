@@ -9,8 +9,8 @@ set_property(SOURCE sleef.cpp PROPERTY COMPILE_DEFINITIONS LOOMSPLIT_SLEEF_PATH=
 target_compile_options(loomsplit_kernels PRIVATE -fno-math-errno -fno-trapping-math)
 set_property(SOURCE simd/baseline.cpp simd/avx2.cpp simd/avx512.cpp strided_copy.cpp linear_algebra.cpp
              simd/numerics_baseline.cpp simd/numerics_avx2.cpp simd/numerics_avx512.cpp searchsorted.cpp
-             merge_rows.cpp open_sums.cpp orthogonal.cpp scatter.cpp slot_product.cpp slots.cpp sparse_product.cpp
-             tally.cpp PROPERTY COMPILE_OPTIONS -O3)
+             merge_rows.cpp open_sums.cpp orthogonal.cpp pack_entries.cpp pack_pattern.cpp scatter.cpp
+             slot_product.cpp slots.cpp sparse_product.cpp tally.cpp PROPERTY COMPILE_OPTIONS -O3)
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   set_property(SOURCE simd/baseline.cpp simd/avx2.cpp simd/avx512.cpp APPEND PROPERTY COMPILE_OPTIONS
                -fschedule-insns -fsched-pressure)

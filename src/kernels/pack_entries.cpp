@@ -1,6 +1,10 @@
 // See packed_pattern.h.
+#include <xxhash.h>
+
 #include <algorithm>
 #include <bit>
+#include <cstring>
+#include <ranges>
 
 #include "kernels/families.h"
 #include "kernels/indices.h"
@@ -9,44 +13,157 @@
 namespace loomsplit::kernels {
 namespace {
 
-template <class Record>
-const Record* records_of(const PackedHeader& header, const Slice& slice) {
-  return reinterpret_cast<const Record*>(reinterpret_cast<const int32_t*>(&header) + slice.first_word);
+/// Bits are compared, since the two zeros differ.
+template <class T>
+bool is_same(T one, T other) {
+  using Bits = std::conditional_t<sizeof(T) == 8, uint64_t, uint32_t>;
+  return std::bit_cast<Bits>(one) == std::bit_cast<Bits>(other);
 }
 
-std::span<const Slice> all_slices(const PackedHeader& header) {
-  return {reinterpret_cast<const Slice*>(&header + 1),
-          static_cast<size_t>(header.interior_slices + header.boundary_slices)};
-}
+template <class T, class Stored, class Index>
+class EntryPacker {
+ public:
+  EntryPacker(void* result, Operands in, int64_t rows)
+      : pattern_(*static_cast<const PackedHeader*>(in[0])),
+        slices_(reinterpret_cast<const Slice*>(&pattern_ + 1), pattern_.interior_slices + pattern_.boundary_slices),
+        starts_(static_cast<const Index*>(in[1])),
+        data_(static_cast<const T*>(in[2])),
+        rows_(rows),
+        header_(*static_cast<EntriesHeader*>(result)),
+        places_(reinterpret_cast<int32_t*>(&header_ + 1)),
+        packed_(reinterpret_cast<Stored*>(bytes(result) + bytes_before_entries(rows))) {}
 
-template <class T, class Index>
-void pack_slice(T* packed, const PackedHeader& header, const Slice& slice, const Index* starts, const T* data,
-                int64_t rows) {
-  const bool has_diagonals = slice.kind == Slice::Kind::diagonals;
-  const SliceRows* lanes = has_diagonals ? &kAdjacentRows : records_of<SliceRows>(header, slice);
-  SliceExtents extents(starts, rows, slice.first_row, *lanes);
-  T* out = packed + slice.first_entry;
-  const auto take = [&](unsigned mask) {
-    for (; mask != 0; mask &= mask - 1) *out++ = data[extents.begin[std::countr_zero(mask)]++];
-  };
-  if (has_diagonals) {
-    for (const Diagonal& step : std::span(records_of<Diagonal>(header, slice), slice.steps)) take(step.mask);
-  } else if (slice.kind == Slice::Kind::rows) {
-    for (int64_t lane = 0; lane < kSliceRows; ++lane)
-      out = std::copy_n(data + extents.begin[lane], extents.length(lane), out);
-  } else {
-    for (const uint8_t mask : std::span(reinterpret_cast<const uint8_t*>(lanes + 1), slice.steps)) take(mask);
+  void run() {
+    header_ = {.are_narrow = sizeof(Stored) < sizeof(T)};
+    if (pattern_.entries >= kLeastToCompress && (share() || mirror())) return;
+    used_ = 0;
+    for (const Slice& slice : slices_) keep(slice);
   }
-}
+
+ private:
+  template <class Record>
+  const Record* records_of(const Slice& slice) const {
+    return reinterpret_cast<const Record*>(reinterpret_cast<const int32_t*>(&pattern_) + slice.first_word);
+  }
+  std::span<const Diagonal> steps_of(const Slice& slice) const { return {records_of<Diagonal>(slice), slice.steps}; }
+
+  SliceExtents extents_of(const Slice& slice) const {
+    return {starts_, rows_, slice.first_row,
+            slice.kind == Slice::Kind::diagonals ? kAdjacentRows : *records_of<SliceRows>(slice)};
+  }
+  int32_t& place_of(const Slice& slice) { return places_[&slice - slices_.data()]; }
+
+  /// Gives the slice entries of its own.
+  void keep(const Slice& slice) {
+    SliceExtents extents = extents_of(slice);
+    Stored* out = packed_ + used_;
+    place_of(slice) = static_cast<int32_t>(std::exchange(used_, used_ + extents.entries));
+    const auto take = [&](unsigned mask) {
+      for_each_lane(mask, [&](int lane) { *out++ = static_cast<Stored>(data_[extents.begin[lane]++]); });
+    };
+    if (slice.kind == Slice::Kind::diagonals) {
+      for (const Diagonal& step : steps_of(slice)) take(step.mask);
+    } else if (slice.kind == Slice::Kind::rows) {
+      for (int64_t lane = 0; lane < kSliceRows; ++lane)
+        out = std::copy_n(data_ + extents.begin[lane], extents.length(lane), out);
+    } else {
+      const auto* masks = reinterpret_cast<const uint8_t*>(records_of<SliceRows>(slice) + 1);
+      for (const uint8_t mask : std::span(masks, slice.steps)) take(mask);
+    }
+  }
+
+  /// False as soon as too few slices repeat an earlier one.
+  bool share() {
+    std::array<const Slice*, 4096> recent{};
+    int64_t seen = 0;
+    for (const Slice& slice : slices_) {
+      const int64_t count = extents_of(slice).entries;
+      const Slice* twin = nullptr;
+      if (slice.kind == Slice::Kind::diagonals) {
+        const T* own = data_ + starts_[slice.first_row];
+        const Slice*& last = recent[XXH3_64bits_withSeed(own, count * sizeof(T), slice.first_word) % recent.size()];
+        if (last != nullptr && last->first_word == slice.first_word && last->steps == slice.steps &&
+            std::memcmp(own, data_ + starts_[last->first_row], count * sizeof(T)) == 0)
+          twin = last;
+        last = &slice;
+      }
+      twin != nullptr ? void(place_of(slice) = place_of(*twin)) : keep(slice);
+      if (used_ > (seen += count) / 3 + std::min<int64_t>(pattern_.entries / 16, 1 << 19)) return false;
+    }
+    return true;
+  }
+
+  /// False as soon as too few slices equal their images. An image lies in an earlier row, so slices come by rows.
+  bool mirror() {
+    const int64_t stride = mirror_stride(rows_), most = most_with_mirrors(pattern_.entries);
+    if (pattern_.mirror_arrays == 0) return false;
+    used_ = pattern_.mirror_arrays * stride;
+    int64_t cleared = 0, credit = 64 + std::ssize(slices_) / 32;
+    const std::span<const Slice> interior = slices_.first(pattern_.interior_slices);
+    for (auto inner = slices_.begin(), outer = inner + interior.size(), middle = outer;
+         inner < middle || outer < slices_.end();) {
+      const bool is_inner = outer == slices_.end() || (inner < middle && inner->first_row < outer->first_row);
+      const Slice& slice = *(is_inner ? inner++ : outer++);
+      for (; cleared < slice.first_row + kSliceRows; cleared += kMirrorRows) {
+        for (int64_t array = 0; array < pattern_.mirror_arrays; ++array)
+          std::fill_n(packed_ + array * stride + cleared, kMirrorRows, Stored{0});
+      }
+      if (slice.kind == Slice::Kind::diagonals && equals_its_images(slice)) {
+        place_of(slice) = EntriesHeader::kMirrored, ++credit;
+        continue;
+      }
+      if (used_ + extents_of(slice).entries > most || (is_inner && --credit < 0)) return false;
+      keep(slice);
+    }
+    return header_.has_mirrors = true;
+  }
+
+  /// Writes the upper diagonals in any case. They come first, as some of its images are among them.
+  bool equals_its_images(const Slice& slice) {
+    SliceExtents::PerRow next = extents_of(slice).end;
+    bool equals = true;
+    for (const Diagonal& step : steps_of(slice) | std::views::reverse) {
+      const int64_t first = int64_t{step.place} + slice.first_row;
+      const auto entry = [&](int lane) { return static_cast<Stored>(data_[--next[lane]]); };
+      if (step.place == Diagonal::kNoPlace) {
+        for_each_lane(step.mask, entry), equals = false;
+      } else if (step.is_image) {
+        for_each_lane(step.mask, [&](int lane) { equals &= is_same(packed_[first + lane], entry(lane)); });
+      } else {
+        for_each_lane(step.mask, [&](int lane) { packed_[first + lane] = entry(lane); });
+      }
+    }
+    return equals;
+  }
+
+  [[gnu::always_inline]] static void for_each_lane(unsigned mask, auto visit) {
+#pragma GCC unroll 8
+    for (int lane = 0; lane < kSliceRows; ++lane) {
+      if (mask >> lane & 1) visit(lane);
+    }
+  }
+
+  const PackedHeader& pattern_;
+  std::span<const Slice> slices_;
+  const Index* starts_;
+  const T* data_;
+  int64_t rows_;
+  EntriesHeader& header_;
+  int32_t* places_;
+  Stored* packed_;
+  int64_t used_ = 0;
+};
 
 template <class T, class Index>
 KernelPtr make_typed(const Signature& signature) {
-  const int64_t rows = signature.operands[1].elements() - 1;
+  const int64_t rows = signature.operands[1].elements() - 1, entries = signature.operands[2].elements();
   return kernel_from([=](void* result, Operands in, void*) {
-    T* packed = static_cast<T*>(result);
-    const PackedHeader& header = *static_cast<const PackedHeader*>(in[0]);
-    for (const Slice& slice : all_slices(header))
-      pack_slice(packed, header, slice, static_cast<const Index*>(in[1]), static_cast<const T*>(in[2]), rows);
+    if constexpr (std::is_same_v<T, double>) {
+      const auto fits = [](double entry) { return static_cast<float>(entry) == entry; };
+      if (entries >= kLeastToCompress && std::ranges::all_of(std::span(static_cast<const T*>(in[2]), entries), fits))
+        return EntryPacker<T, float, Index>(result, in, rows).run();
+    }
+    EntryPacker<T, T, Index>(result, in, rows).run();
   });
 }
 

@@ -10,6 +10,7 @@
 #include "graph/hub_sums.h"
 #include "kernels/families.h"
 #include "kernels/indices.h"
+#include "kernels/mirror_arrays.h"
 #include "kernels/slice_extents.h"
 
 namespace loomsplit::kernels {
@@ -47,10 +48,11 @@ class PatternPacker {
         slices_(reinterpret_cast<Slice*>(&header_ + 1), slices_of(rows_)),
         interior_(slices_.data()),
         boundary_(slices_.data() + slices_.size()),
-        used_(kWordsOf<PackedHeader> + kWordsOf<Slice> * slices_of(rows_)) {}
+        used_(kWordsOf<PackedHeader> + kWordsOf<Slice> * slices_of(rows_)),
+        mirrors_(std::span(starts_, rows_ + 1), std::span(indices_, entries_), columns_) {}
 
   void run() {
-    header_ = {};
+    header_ = {.entries = static_cast<int32_t>(entries_), .mirror_arrays = mirrors_.count(), .plane = mirrors_.plane()};
     for (first_row_ = 0; first_row_ < rows_; first_row_ += kWindowRows) {
       if (!check_window()) return;
       pack_window();
@@ -71,11 +73,12 @@ class PatternPacker {
     for (int64_t row = first_row_; row < std::min(first_row_ + kWindowRows, rows_); ++row) {
       const int64_t first = starts_[row], end = starts_[row + 1];
       if (first < 0 || end < first || end > entries_) return note(PackedHeader::Fault::extent, row, first, end);
+      const std::span indices(indices_ + first, indices_ + end);
+      const auto is_wrong = [&](int64_t index) { return index < 0 || index >= columns_.count; };
       Span span;
-      for (const int64_t index : std::span(indices_ + first, indices_ + end)) {
-        if (index < 0 || index >= columns_.count) return note(PackedHeader::Fault::index, row, index, columns_.count);
-        span.include({index, index});
-      }
+      for (const int64_t index : indices) span.include({index, index});
+      if (span.least < 0 || span.most >= columns_.count)
+        return note(PackedHeader::Fault::index, row, *std::ranges::find_if(indices, is_wrong), columns_.count);
       spans_[row - first_row_] = span;
     }
     return true;
@@ -134,12 +137,11 @@ class PatternPacker {
 
   Slice begin_slice(int64_t row, Span span) const {
     return {.first_row = static_cast<int32_t>(row),
-            .first_entry = packed_entries_,
+            .entries_before = packed_entries_,
             .origin = span.most < 0 ? 0 : static_cast<int32_t>(span.least)};
   }
 
-  void add(Slice slice, Span span, int64_t entries, int64_t words) {
-    slice.first_word = keep_or_share(words);
+  void add(const Slice& slice, Span span, int64_t entries) {
     packed_entries_ += static_cast<int32_t>(entries);
     *(is_own(span) ? interior_++ : --boundary_) = slice;
   }
@@ -148,9 +150,43 @@ class PatternPacker {
     const SliceExtents extents(starts_, rows_, first_row_ + first, kAdjacentRows);
     const Span span = span_of(first, kAdjacentRows);
     Slice slice = begin_slice(first_row_ + first, span);
-    if (!write_diagonals(slice, extents)) return false;
-    add(slice, span, extents.entries, kWordsOf<Diagonal> * slice.steps);
+    const bool may_repeat = extents.entries > 0 && slice.first_row + kSliceRows <= rows_ && is_own(span);
+    Slice& last = last_diagonals_[hash_of_spans(first) % last_diagonals_.size()];
+    if (may_repeat && repeats(slice, last, extents)) {
+      slice.first_word = last.first_word, slice.steps = last.steps;
+    } else {
+      if (!write_diagonals(slice, extents)) return false;
+      mirrors_.place({reinterpret_cast<Diagonal*>(words_ + used_), slice.steps},
+                     slice.origin - columns_.own_begin - slice.first_row);
+      slice.first_word = keep_or_share(kWordsOf<Diagonal> * slice.steps);
+    }
+    if (may_repeat) last = slice;
+    add(slice, span, extents.entries);
     return true;
+  }
+
+  uint64_t hash_of_spans(int64_t first) const {
+    uint64_t hash = 0;
+    for (int64_t place = first; place < first + kSliceRows; ++place) {
+      const uint64_t row = first_row_ + place, least = spans_[place].least, most = spans_[place].most;
+      hash = std::rotl(hash, 7) + (least - row) + ((most - row) << 29);
+    }
+    return hash * 0x9E3779B97F4A7C15 >> 32;
+  }
+
+  /// Whether it is an earlier slice, moved along the main diagonal. Most of a stencil's are.
+  bool repeats(const Slice& slice, const Slice& earlier, const SliceExtents& extents) const {
+    const auto shift = static_cast<Index>(slice.first_row - earlier.first_row);
+    if (earlier.steps == 0 || slice.origin - earlier.origin != shift) return false;
+    const Index *own = starts_ + slice.first_row, *theirs = starts_ + earlier.first_row;
+    if (!is_shifted(own, theirs, kSliceRows + 1, own[0] - theirs[0])) return false;
+    return is_shifted(indices_ + own[0], indices_ + theirs[0], extents.entries, shift);
+  }
+
+  static bool is_shifted(const Index* own, const Index* theirs, int64_t count, Index shift) {
+    Index differences = 0;
+    for (int64_t k = 0; k < count; ++k) differences |= (own[k] - theirs[k]) ^ shift;
+    return differences == 0;
   }
 
   /// Each step takes the lowest diagonal on which some row has its next entry. False if that needs too many.
@@ -177,7 +213,7 @@ class PatternPacker {
         const bool takes = keys[lane] == key;
         mask |= unsigned{takes} << lane, next[lane] += takes, left -= takes;
       }
-      out[step] = {static_cast<int32_t>(key >> 2), static_cast<uint8_t>(mask), static_cast<uint8_t>(key & 3), 0};
+      out[step] = {static_cast<int32_t>(key >> 2), 0, static_cast<uint8_t>(mask), static_cast<uint8_t>(key & 3)};
     }
   }
 
@@ -194,7 +230,8 @@ class PatternPacker {
     } else {
       out = write_columns<int32_t>(slice, extents, Slice::Kind::far_columns, out);
     }
-    add(slice, span, extents.entries, out - (words_ + used_));
+    slice.first_word = keep_or_share(out - (words_ + used_));
+    add(slice, span, extents.entries);
     if (!is_own(span)) header_.gathered_at_boundary += static_cast<int32_t>(extents.entries);
   }
 
@@ -247,6 +284,8 @@ class PatternPacker {
   std::span<Slice> slices_;
   Slice *interior_, *boundary_;  ///< The boundary's slices are written from the end.
   int64_t used_;
+  MirrorArrays mirrors_;
+  std::array<Slice, 256> last_diagonals_{};  ///< By their spans.
   int32_t packed_entries_ = 0;
   int64_t first_row_ = 0;  ///< Of the window.
   std::array<Span, kWindowRows> spans_;

@@ -4,6 +4,11 @@
 // add their next product, so each row keeps its order. The entries lie in the order of the steps, with no padding.
 // A pattern is a `PackedHeader`, a `Slice` for each slice, and then the words that those point to. Alike slices share
 // their words. Zeros, which a failed run leaves, are a pattern with no slices.
+//
+// The entries are an `EntriesHeader`, each slice's place among the rest, and the rest. Their values decide how they lie:
+// - Slices with equal entries may share them, as with constant coefficients.
+// - Or the upper diagonals lie in arrays by row, and a slice whose lower ones equal their mirror images reads only those.
+// - Doubles that floats can hold are kept as floats.
 #pragma once
 
 #include <cstdint>
@@ -24,8 +29,25 @@ struct PackedHeader {
   /// The slices that read only the worker's own part of the vector come first.
   int32_t interior_slices, boundary_slices;
   int32_t gathered_at_boundary;  ///< The entries of the boundary's slices, but for those on diagonals.
+  int32_t entries;               ///< Of the matrix as it was given.
+  int32_t mirror_arrays;
+  int32_t plane;  ///< The rows between most of the farthest entries and their images.
   Fault fault;
 };
+
+struct alignas(4) EntriesHeader {
+  static constexpr int32_t kMirrored = 1 << 30;  ///< As a slice's place. No word looks like a NaN.
+
+  bool are_narrow, has_mirrors;
+};
+
+/// Fewer entries stay in the cache anyway.
+constexpr int64_t kLeastToCompress = 1 << 16;
+/// The arrays of diagonals, and the slices that can't use them, must together be shorter than this.
+constexpr int64_t most_with_mirrors(int64_t entries) { return entries - entries / 8; }
+constexpr int64_t kMirrorRows = 512;
+/// The arrays begin in different sets of the cache.
+constexpr int64_t mirror_stride(int64_t rows) { return round_up(rows, kMirrorRows) + 80; }
 
 struct Slice {
   enum class Kind : uint16_t {
@@ -42,7 +64,7 @@ struct Slice {
   };
 
   int32_t first_row;
-  int32_t first_entry;
+  int32_t entries_before;
   int32_t first_word;
   int32_t origin;  ///< Columns count from here.
   uint16_t steps;
@@ -58,10 +80,14 @@ constexpr unsigned kAllLanes = (1U << kSliceRows) - 1;
 
 /// Lane `i` reads column `origin + offset + i`.
 struct Diagonal {
+  static constexpr int32_t kNoPlace = INT32_MIN;
+
   int32_t offset;
+  int32_t place;  ///< Of its entries or their images in the arrays of diagonals, less the slice's first row.
   uint8_t mask;
   uint8_t part;  ///< Of the vector: before the worker's own, that one, or after it.
-  uint16_t unused;
+  bool is_image;
+  uint8_t unused;
 };
 
 constexpr int64_t mask_words(int64_t steps) { return (steps + 3) / 4; }
@@ -73,7 +99,9 @@ struct PackedProduct {
   const int32_t* words;
   const Slice* slices;
   int64_t count;  ///< Of slices.
+  const int32_t* places;  ///< Of those slices.
   const void* entries;
+  bool are_narrow;
   /// For each part of the vector, the address that column 0 would have.
   uintptr_t bases[3];
   int32_t own_begin, own_end;

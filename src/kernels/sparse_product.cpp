@@ -123,9 +123,10 @@ KernelPtr with_types(const Signature& signature, auto make) {
   });
 }
 
-void report(const PackedHeader::Fault& fault, int64_t entries) {
+void report(const PackedHeader& header) {
+  const PackedHeader::Fault& fault = header.fault;
   const auto first = std::bit_cast<int64_t>(fault.first), end = std::bit_cast<int64_t>(fault.end);
-  if (fault.kind == PackedHeader::Fault::extent) wrong_extent(fault.row, first, end, entries);
+  if (fault.kind == PackedHeader::Fault::extent) wrong_extent(fault.row, first, end, header.entries);
   if (fault.kind == PackedHeader::Fault::index) out_of_range(first, end);
 }
 
@@ -148,14 +149,36 @@ std::span<const Slice> share_of(std::span<const Slice> all, int64_t entries, Por
   const auto start_of = [&](int64_t index) {
     const int64_t work = Portion{index, portion.count}.first_of(entries + kWorkOfASlice * std::ssize(all));
     return std::ranges::partition_point(
-        all, [&](const Slice& slice) { return slice.first_entry + kWorkOfASlice * (&slice - all.data()) < work; });
+        all, [&](const Slice& slice) { return slice.entries_before + kWorkOfASlice * (&slice - all.data()) < work; });
   };
   return {start_of(portion.index), start_of(portion.index + 1)};
 }
 
+/// Goes through one band of each plane before the next band, so that mirror images are still in the cache.
+void for_each_in_bands(std::span<const Slice> all, int64_t plane, int64_t bands, Portion portion, auto visit) {
+  const int64_t count = std::ssize(all), first = portion.first_of(count), end = portion.end_of(count);
+  for (int64_t index = 0, done = 0; index < bands && done < end; ++index) {
+    const Portion band{index, bands};
+    for (int64_t start = band.first_of(plane); start < count && done < end; start += plane) {
+      const int64_t length = std::min(band.end_of(plane) - band.first_of(plane), count - start);
+      const int64_t from = std::max<int64_t>(first - done, 0), to = std::min(end - done, length);
+      if (from < to) visit(all.subspan(start + from, to - from));
+      done += length;
+    }
+  }
+}
+
 PackedProduct product_of(void* out, int64_t rows, const void* pattern, const void* entries,
                          std::span<const Slice> slices) {
-  return {out, rows, static_cast<const int32_t*>(pattern), slices.data(), std::ssize(slices), entries, {}, 0, 0};
+  const auto* header = static_cast<const EntriesHeader*>(entries);
+  return {.out = out,
+          .rows = rows,
+          .words = static_cast<const int32_t*>(pattern),
+          .slices = slices.data(),
+          .count = std::ssize(slices),
+          .places = reinterpret_cast<const int32_t*>(header + 1) + (slices.data() - interior_of(pattern).data()),
+          .entries = bytes(entries) + bytes_before_entries(rows),
+          .are_narrow = header->are_narrow};
 }
 
 uintptr_t base_of(const void* part, int64_t bytes_before) { return reinterpret_cast<uintptr_t>(part) - bytes_before; }
@@ -236,13 +259,22 @@ KernelPtr make_sparse_diagonal(const Signature& signature, const Loops& loops) {
 
 KernelPtr make_interior_product(const Signature& signature, const Loops& loops, Portion portion) {
   const SlicesLoop multiply = loops.slices(signature.result.dtype, true);
-  const int64_t rows = signature.result.elements(), entries = signature.operands[1].elements();
+  const int64_t rows = signature.result.elements();
   const int64_t item = size_of(signature.result.dtype), own_begin = first_own_column(signature);
   return kernel_from([=](void* result, Operands in, void*) {
-    report(header_of(in[0]).fault, entries);
-    PackedProduct product = product_of(result, rows, in[0], in[1], share_of(interior_of(in[0]), entries, portion));
-    product.bases[1] = base_of(in[2], own_begin * item);
-    multiply(product);
+    const PackedHeader& header = header_of(in[0]);
+    report(header);
+    const auto multiply_some = [&](std::span<const Slice> slices) {
+      PackedProduct product = product_of(result, rows, in[0], in[1], slices);
+      product.bases[1] = base_of(in[2], own_begin * item);
+      multiply(product);
+    };
+    const std::span<const Slice> all = interior_of(in[0]);
+    static const int64_t kBandBytes = getenv("BAND") ? atol(getenv("BAND")) : 256 << 10;
+    const int64_t band = kBandBytes / (kSliceRows * item * (header.mirror_arrays + 1)), plane = header.plane / kSliceRows;
+    if (static_cast<const EntriesHeader*>(in[1])->has_mirrors && plane > 2 * band)
+      return for_each_in_bands(all, plane, plane / band, portion, multiply_some);
+    multiply_some(share_of(all, header.entries, portion));
   });
 }
 

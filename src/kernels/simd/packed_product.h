@@ -35,44 +35,49 @@ Column column_at(const char* columns, int64_t index) {
 
 #ifdef __AVX512BW__
 
+template <class T, class Stored>
+SliceOf<T> widened(SliceOf<Stored> entries) {
+  if constexpr (sizeof(Stored) < sizeof(T)) {
+    return _mm512_maskz_cvtps_pd(-1, entries);
+  } else {
+    return entries;
+  }
+}
+
 /// The lanes outside a mask add +0, which changes no sum.
 template <class T>
 struct RowSums {
-  static constexpr bool kIsWide = sizeof(T) == 8;
-
-  static SliceOf<T> whole(const T* from) {
-    SliceOf<T> lanes;
+  template <class Stored>
+  static SliceOf<T> whole(const Stored* from) {
+    SliceOf<Stored> lanes;
     __builtin_memcpy(&lanes, from, sizeof lanes);
-    return lanes;
+    return widened<T, Stored>(lanes);
   }
-  static SliceOf<T> some(unsigned mask, const T* from) {
-    if constexpr (kIsWide) {
-      return _mm512_maskz_loadu_pd(mask, from);
-    } else {
-      return _mm256_maskz_loadu_ps(mask, from);
-    }
+  static SliceOf<T> some(unsigned mask, const double* from) { return _mm512_maskz_loadu_pd(mask, from); }
+  static SliceOf<T> some(unsigned mask, const float* from) {
+    return widened<T, float>(_mm256_maskz_loadu_ps(mask, from));
   }
   /// Fills the lanes of the mask from adjacent entries.
-  static SliceOf<T> spread(unsigned mask, const T* entries) {
-    if constexpr (kIsWide) {
-      return _mm512_maskz_expandloadu_pd(mask, entries);
-    } else {
-      return _mm256_maskz_expandloadu_ps(mask, entries);
-    }
+  static SliceOf<T> spread(unsigned mask, const double* entries) { return _mm512_maskz_expandloadu_pd(mask, entries); }
+  static SliceOf<T> spread(unsigned mask, const float* entries) {
+    return widened<T, float>(_mm256_maskz_expandloadu_ps(mask, entries));
   }
 
-  void add_diagonal(unsigned mask, const T* entries, const T* x) {
+  void add_diagonal(unsigned mask, const auto* entries, const T* x) {
     sums += mask == kAllLanes ? whole(entries) * whole(x) : spread(mask, entries) * some(mask, x);
   }
 
+  /// Each lane has a place among the entries, whether or not it takes part.
+  void add_padded(unsigned mask, const auto* entries, const T* x) { sums += some(mask, entries) * some(mask, x); }
+
   template <class Column, bool kIsInterior>
-  void add_columns(unsigned mask, const T* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
+  void add_columns(unsigned mask, const auto* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
     // Eight loads are quicker than a gather instruction. The spare ones read the next step's columns.
     const auto at = [&](int lane) { return x.from(origin, column_at<Column>(columns, lane)); };
     const SliceOf<T> found{at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7)};
     if (mask == kAllLanes) {
       sums += whole(entries) * found;
-    } else if constexpr (kIsWide) {
+    } else if constexpr (sizeof(T) == 8) {
       sums += spread(mask, entries) * _mm512_maskz_expand_pd(mask, found);
     } else {
       sums += spread(mask, entries) * _mm256_maskz_expand_ps(mask, found);
@@ -86,7 +91,7 @@ struct RowSums {
 
 template <class T>
 struct RowSums {
-  void add_diagonal(unsigned mask, const T* entries, const T* x) {
+  void add_diagonal(unsigned mask, const auto* entries, const T* x) {
     if (mask == kAllLanes) {
       for (int lane = 0; lane < kSliceRows; ++lane) sums[lane] += entries[lane] * x[lane];
       return;
@@ -95,7 +100,7 @@ struct RowSums {
   }
 
   template <class Column, bool kIsInterior>
-  void add_columns(unsigned mask, const T* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
+  void add_columns(unsigned mask, const auto* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
     const auto term = [&](int entry) { return entries[entry] * x.from(origin, column_at<Column>(columns, entry)); };
     if (mask == kAllLanes) {
       for (int lane = 0; lane < kSliceRows; ++lane) sums[lane] += term(lane);
@@ -104,8 +109,45 @@ struct RowSums {
     for (int entry = 0; mask != 0; mask &= mask - 1) sums[__builtin_ctz(mask)] += term(entry++);
   }
 
+  void add_padded(unsigned mask, const auto* entries, const T* x) {
+    for (int lane = 0; lane < kSliceRows; ++lane) {
+      if (mask >> lane & 1) sums[lane] += entries[lane] * x[lane];
+    }
+  }
+
   T sums[kSliceRows] = {};
 };
+
+#endif
+
+#if defined(__AVX2__) && !defined(__AVX512BW__)
+
+/// `RowSums` for padded entries alone, which stays in registers.
+template <class T>
+struct PaddedSums {
+  static __m256d some(__m256i lanes, __m128i, const double* from) { return _mm256_maskload_pd(from, lanes); }
+  static __m256d some(__m256i, __m128i lanes, const float* from) { return _mm256_cvtps_pd(_mm_maskload_ps(from, lanes)); }
+
+  void add_padded(unsigned mask, const auto* entries, const T* x) {
+    const __m256i lanes = _mm256_sllv_epi32(_mm256_set1_epi32(mask), _mm256_setr_epi32(31, 30, 29, 28, 27, 26, 25, 24));
+    if constexpr (sizeof(T) == 4) {
+      sums[0] += _mm256_maskload_ps(entries, lanes) * _mm256_maskload_ps(x, lanes);
+    } else {
+      const __m256i all = _mm256_set1_epi32(mask);
+      const __m256i low = _mm256_sllv_epi64(all, _mm256_setr_epi64x(63, 62, 61, 60));
+      const __m256i high = _mm256_sllv_epi64(all, _mm256_setr_epi64x(59, 58, 57, 56));
+      sums[0] += some(low, _mm256_castsi256_si128(lanes), entries) * _mm256_maskload_pd(x, low);
+      sums[1] += some(high, _mm256_extracti128_si256(lanes, 1), entries + 4) * _mm256_maskload_pd(x + 4, high);
+    }
+  }
+
+  Vector<T> sums[sizeof(T) / 4] = {};
+};
+
+#else
+
+template <class T>
+using PaddedSums = RowSums<T>;
 
 #endif
 
@@ -113,7 +155,7 @@ struct RowSums {
 inline void prefetch_entries(const void* entries) { __builtin_prefetch(static_cast<const char*>(entries) + 2048); }
 
 template <class T, bool kIsInterior>
-[[gnu::always_inline]] inline RowSums<T> sum_diagonals(const Slice& slice, const T* entries, const int32_t* words,
+[[gnu::always_inline]] inline RowSums<T> sum_diagonals(const Slice& slice, const auto* entries, const int32_t* words,
                                                        Parts<T, kIsInterior> x) {
   RowSums<T> rows;
   const auto* steps = reinterpret_cast<const Diagonal*>(words);
@@ -126,8 +168,33 @@ template <class T, bool kIsInterior>
   return rows;
 }
 
+template <class T, bool kIsInterior>
+[[gnu::always_inline]] inline PaddedSums<T> sum_mirrored(const Slice& slice, const auto* arrays, const int32_t* words,
+                                                         Parts<T, kIsInterior> x) {
+  constexpr int64_t kRowsAhead = 64;
+  PaddedSums<T> rows;
+  const T* const near = x.at(x.product.bases[1], slice.origin);
+  const auto* steps = reinterpret_cast<const Diagonal*>(words);
+  for (const Diagonal *step = steps, *end = steps + slice.steps; step < end; ++step) {
+    __builtin_prefetch(arrays + step->place + kRowsAhead);
+    rows.add_padded(step->mask, arrays + step->place, near + step->offset);
+  }
+  return rows;
+}
+
+template <class T>
+[[gnu::always_inline]] inline void write_adjacent(T* out, int64_t rows, const auto found) {
+  if (rows >= kSliceRows) [[likely]] {
+    __builtin_memcpy(out, &found.sums, sizeof found.sums);
+  } else {
+    T all[kSliceRows];
+    __builtin_memcpy(all, &found.sums, sizeof all);
+    for (int64_t row = 0; row < rows; ++row) out[row] = all[row];
+  }
+}
+
 /// The steps of a slice of columns that are still to come. Step `i` has each row's entry `i`.
-template <class Column, class T, bool kIsInterior>
+template <class Column, class T, class Stored, bool kIsInterior>
 struct ColumnSteps {
   [[gnu::always_inline]] RowSums<T> sum_next(int64_t steps) {
     RowSums<T> rows;
@@ -140,7 +207,7 @@ struct ColumnSteps {
     return rows;
   }
 
-  const T* entries;
+  const Stored* entries;
   const uint8_t* mask;
   const char* columns;
   int32_t origin;
@@ -161,11 +228,11 @@ template <class T>
   return rows;
 }
 
-template <class Column, class T, bool kIsInterior>
-[[gnu::always_inline]] inline RowSums<T> sum_columns(const Slice& slice, const T* entries, const int32_t* words,
+template <class Column, class T, class Stored, bool kIsInterior>
+[[gnu::always_inline]] inline RowSums<T> sum_columns(const Slice& slice, const Stored* entries, const int32_t* words,
                                                      Parts<T, kIsInterior> x) {
   const auto steps = [&] {
-    return ColumnSteps<Column, T, kIsInterior>{entries, reinterpret_cast<const uint8_t*>(words),
+    return ColumnSteps<Column, T, Stored, kIsInterior>{entries, reinterpret_cast<const uint8_t*>(words),
                                                reinterpret_cast<const char*>(words + (slice.steps + 3) / 4),
                                                slice.origin, x};
   };
@@ -175,7 +242,7 @@ template <class Column, class T, bool kIsInterior>
 }
 
 template <class T, bool kIsInterior>
-RowSums<T> sum_rows_apart(const Slice& slice, const T* entries, const int32_t* words, Parts<T, kIsInterior> x) {
+RowSums<T> sum_rows_apart(const Slice& slice, const auto* entries, const int32_t* words, Parts<T, kIsInterior> x) {
   RowSums<T> rows;
   const int32_t* column = words + kSliceRows;
   for (int64_t lane = 0; lane < kSliceRows; ++lane) {
@@ -187,22 +254,23 @@ RowSums<T> sum_rows_apart(const Slice& slice, const T* entries, const int32_t* w
   return rows;
 }
 
-template <class T, bool kIsInterior>
-void multiply_slices(const PackedProduct& given) {
+template <class T, class Stored, bool kIsInterior>
+void multiply_stored(const PackedProduct& given) {
   const PackedProduct product = given;  // No store can change a copy.
   const Parts<T, kIsInterior> x{product};
   for (const Slice* slice = product.slices; slice < product.slices + product.count; ++slice) {
     T* out = static_cast<T*>(product.out) + slice->first_row;
-    const T* entries = static_cast<const T*>(product.entries) + slice->first_entry;
+    const int32_t place = product.places[slice - product.slices];
+    const auto* entries = static_cast<const Stored*>(product.entries);
     const int32_t* words = product.words + slice->first_word;
     const int64_t rows = product.rows - slice->first_row;
+    if (place == EntriesHeader::kMirrored) {
+      write_adjacent(out, rows, sum_mirrored(*slice, entries + slice->first_row, words, x));
+      continue;
+    }
+    entries += place;
     if (slice->kind == Slice::Kind::diagonals) {
-      const RowSums<T> found = sum_diagonals(*slice, entries, words, x);
-      if (rows >= kSliceRows) {
-        __builtin_memcpy(out, &found.sums, sizeof found.sums);
-      } else {
-        for (int64_t row = 0; row < rows; ++row) out[row] = found.sums[row];
-      }
+      write_adjacent(out, rows, sum_diagonals(*slice, entries, words, x));
       continue;
     }
     const SliceRows& lanes = *reinterpret_cast<const SliceRows*>(words);
@@ -214,6 +282,11 @@ void multiply_slices(const PackedProduct& given) {
       if (lanes.past_first[lane] < rows) out[lanes.past_first[lane]] = found.sums[lane];
     }
   }
+}
+
+template <class T, bool kIsInterior>
+void multiply_slices(const PackedProduct& product) {
+  (product.are_narrow ? multiply_stored<T, float, kIsInterior> : multiply_stored<T, T, kIsInterior>)(product);
 }
 
 inline SlicesLoop find_slices(DType dtype, bool interior) {

@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "graph/packed_matrix.h"
+#include "kernels/packed_pattern.h"
+#include "kernels/share.h"
 #include "unit/kernels/arrays.h"
 
 namespace loomsplit::testing {
@@ -58,6 +60,35 @@ std::string outcome_of(auto multiply) {
   }
 }
 
+/// The worker's own columns go from `begin` to `end`. Gives the packed entries.
+Array expect_spmv(const Array& indptr, const Array& indices, const Array& data, const Array& x, int64_t begin,
+                  int64_t end) {
+  const int64_t rows = indptr.type.elements() - 1, columns = x.type.elements();
+  const kernels::Isa baseline = kernels::Isa::baseline;
+  const std::string wanted = outcome_of([&] { return run(baseline, Op::spmv, {indptr, indices, data, x}); });
+  const Array pattern = run(baseline, Op::pack_pattern, {indptr, indices}, PackedColumns{begin, end, columns}.attrs());
+  Array entries = run(baseline, Op::pack_entries, {pattern, indptr, data});
+  const Array own = part(x, begin, end);
+  for (const kernels::Isa isa : kernels::supported_isas()) {
+    for (const uint32_t members : {1, 3}) {
+      const std::string found = outcome_of([&] {
+        const kernels::Signature whole{
+            Op::interior_product, {rows, begin}, {pattern.type, entries.type, own.type}, {x.type.dtype, {rows}}};
+        Array interior{whole.result, Bytes(whole.result.bytes(), '\1')};
+        const std::array<const void*, 3> operands{pattern.data.data(), entries.data.data(), own.data.data()};
+        for (uint32_t member = 0; member < members; ++member) {
+          kernels::make_kernel({.whole = whole, .member = member, .members = members}, isa)
+              ->run(interior.data.data(), operands.data(), nullptr);
+        }
+        return run(isa, Op::boundary_product,
+                   {interior, pattern, entries, part(x, 0, begin), own, part(x, end, columns)});
+      });
+      EXPECT_TRUE(found == wanted) << "instruction set " << static_cast<int>(isa) << ", members " << members;
+    }
+  }
+  return entries;
+}
+
 TEST(PackedMatrix, MultipliesAndFailsAsSpmvDoes) {
   for (uint64_t seed = 0; seed < 830; ++seed) {
     Random random(seed);
@@ -73,19 +104,73 @@ TEST(PackedMatrix, MultipliesAndFailsAsSpmvDoes) {
     const int64_t begin = random.one_in(2) ? 0 : random.between(0, columns);
     const int64_t end = random.one_in(2) ? columns : random.between(begin, columns);
 
-    const std::string wanted = outcome_of([&] {
-      return run(kernels::Isa::baseline, Op::spmv, {indptr, indices, data, x});
-    });
-    for (const kernels::Isa isa : kernels::supported_isas()) {
-      const Array pattern = run(isa, Op::pack_pattern, {indptr, indices}, PackedColumns{begin, end, columns}.attrs());
-      const Array entries = run(isa, Op::pack_entries, {pattern, indptr, data}), own = part(x, begin, end);
-      const std::string found = outcome_of([&] {
-        const Array interior =
-            run(isa, Op::interior_product, {pattern, entries, own}, {std::ssize(matrix.indptr) - 1, begin});
-        return run(isa, Op::boundary_product,
-                   {interior, pattern, entries, part(x, 0, begin), own, part(x, end, columns)});
-      });
-      ASSERT_TRUE(found == wanted) << "seed " << seed << ", instruction set " << static_cast<int>(isa);
+    SCOPED_TRACE(seed);
+    expect_spmv(indptr, indices, data, x, begin, end);
+  }
+}
+
+/// A symmetric pattern on a grid, with a block for each two neighbours. `value` gets a row and a column.
+Matrix stencil(int64_t line, int64_t plane, int64_t nodes, int64_t block, std::vector<double>& data, auto value) {
+  Matrix matrix{{0}};
+  for (int64_t row = 0; row < nodes * block; ++row) {
+    for (const int64_t offset : {-plane, -line - 1, -line, int64_t{-1}, int64_t{0}, int64_t{1}, line, line + 1, plane}) {
+      const int64_t node = row / block, other = node + offset;
+      if (other < 0 || other >= nodes || (std::abs(offset) == 1 && other / line != node / line)) continue;
+      for (int64_t column = other * block; column < (other + 1) * block; ++column)
+        matrix.indices.push_back(column), data.push_back(value(row, column));
+    }
+    matrix.indptr.push_back(std::ssize(matrix.indices));
+  }
+  return matrix;
+}
+
+TEST(PackedMatrix, SymmetryAndRepeatedValuesSaveMemoryAndChangeNoBit) {
+  enum Values : uint8_t { symmetric, nearly_symmetric, half_symmetric, unsymmetric, constant, kinds };
+  for (uint64_t seed = 0; seed < 8 * kinds; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const auto values = static_cast<Values>(seed % kinds);
+    const bool has_wide_planes = seed / kinds == 0, is_whole = seed / kinds % 2 == 0, is_short = random.one_in(2);
+    const int64_t block = has_wide_planes ? 3 : random.between(1, 3), line = random.between(5, 40);
+    const int64_t nodes = has_wide_planes ? 15'001 : random.between(20'000, 30'000) / block / block;
+    std::vector<double> entries;
+    Matrix matrix = stencil(line, has_wide_planes ? 3001 : line * random.between(3, 9), nodes, block, entries,
+                            [&](int64_t row, int64_t column) -> double {
+                              if (values == constant) return row == column ? 9 : is_short ? -1 : -0.1;
+                              if (values == unsymmetric || (values == nearly_symmetric && random.one_in(20'000)) ||
+                                  (values == half_symmetric && row > nodes * block / 2 && column < row))
+                                return random.pick({0.0, -0.0, 0.25, 3.0});
+                              const auto mixed = static_cast<double>((row + 7) * (column + 7) % 10'007 - 5000);
+                              return is_short ? mixed : mixed / 7;
+                            });
+    // Rows out of order, and with a column twice.
+    for (int64_t changes = values == nearly_symmetric ? 12 : 0; changes > 0; --changes) {
+      int64_t* const pair = &matrix.indices[random.between(0, std::ssize(entries) - 2)];
+      random.one_in(2) ? std::swap(pair[0], pair[1]) : void(pair[0] = pair[1]);
+    }
+    const int64_t all = nodes * block, begin = is_whole ? 0 : random.between(1, 999), end = all - begin / 2;
+    matrix.indptr = {matrix.indptr.begin() + begin, matrix.indptr.begin() + end + 1};
+    const DType index = random.pick({DType::int32, DType::int64}), dtype = seed % 3 == 0 ? DType::float32 : DType::float64;
+    const auto floats = [&](const std::vector<double>& from) {
+      const Bytes data(reinterpret_cast<const char*>(from.data()), from.size() * sizeof(double));
+      return run(kernels::Isa::baseline, Op::cast, {{{DType::float64, {std::ssize(from)}}, data}},
+                 {static_cast<int64_t>(dtype)});
+    };
+    std::vector<double> x(all);
+    for (double& each : x) each = random.one_in(999) ? HUGE_VAL : static_cast<double>(random.between(-99, 99)) / 7;
+    const Array packed =
+        expect_spmv(integers(matrix.indptr, index), integers(matrix.indices, index), floats(entries), floats(x), begin, end);
+
+    kernels::EntriesHeader header{};
+    std::memcpy(&header, packed.data.data(), sizeof header);
+    EXPECT_EQ(header.are_narrow, is_short && dtype == DType::float64 || (values == unsymmetric && dtype == DType::float64));
+    if (is_whole) {
+      EXPECT_EQ(header.has_mirrors, values == symmetric || values == nearly_symmetric);
+    }
+    if (values == constant) {
+      std::vector<int32_t> places(slices_of(end - begin));
+      std::memcpy(places.data(), packed.data.data() + sizeof header, 4 * places.size());
+      EXPECT_LT(std::ranges::max(places), std::ssize(entries) / 8);
     }
   }
 }

@@ -12,15 +12,14 @@
 
 namespace loomsplit::kernels {
 
-/// Each common diagonal of the worker's own columns has an array, with a place for each row. Diagonals that no row has
+/// Each common diagonal of the worker's own columns has a vector in each slice of the table. Diagonals that no row has
 /// together share one, as those of blocks do. It comes from a sample of rows, which needn't be sound.
 class MirrorArrays {
  public:
   static constexpr int kMost = 256;
 
   template <class Index>
-  MirrorArrays(std::span<const Index> starts, std::span<const Index> indices, const PackedColumns& columns)
-      : stride_(mirror_stride(std::ssize(starts) - 1)) {
+  MirrorArrays(std::span<const Index> starts, std::span<const Index> indices, const PackedColumns& columns) {
     if (std::ssize(indices) < kLeastToCompress) return;
     const auto for_each_upper = [&](int64_t sample, auto visit) {
       const int64_t row = sample * 2654435761 % (std::ssize(starts) - 1), first = starts[row], end = starts[row + 1];
@@ -43,7 +42,7 @@ class MirrorArrays {
       }
     }
     assign(together);
-    if (arrays_ * stride_ > most_with_mirrors(std::ssize(indices))) count_ = arrays_ = 0;
+    if (arrays_ * mirror_rows(std::ssize(starts) - 1) > most_with_mirrors(std::ssize(indices))) count_ = arrays_ = 0;
   }
 
   int32_t count() const { return arrays_; }
@@ -69,7 +68,9 @@ class MirrorArrays {
       const int array = kept_[index].array;
       step.is_image = diagonal < 0;
       if (!step.is_image && (std::exchange(taken[array], taken[array] | step.mask) & step.mask) != 0) continue;
-      step.place = static_cast<int32_t>(array * stride_ + std::min<int64_t>(diagonal, 0));
+      const int64_t back = step.is_image ? divide_up(-diagonal, kSliceRows) : 0;
+      step.place = static_cast<int32_t>((array - back * arrays_) * kSliceRows);
+      step.shift = static_cast<uint8_t>(step.is_image ? back * kSliceRows + diagonal : 0);
     }
   }
 
@@ -112,7 +113,6 @@ class MirrorArrays {
     }
   }
 
-  int64_t stride_;
   std::array<Kept, kMost> kept_{};  ///< In the order of their diagonals.
   int count_ = 0, arrays_ = 0;
 };

@@ -95,20 +95,19 @@ class EntryPacker {
 
   /// False as soon as too few slices equal their images. An image lies in an earlier row, so slices come by rows.
   bool mirror() {
-    const int64_t stride = mirror_stride(rows_), most = most_with_mirrors(pattern_.entries);
-    if (pattern_.mirror_arrays == 0) return false;
-    used_ = pattern_.mirror_arrays * stride;
-    int64_t cleared = 0, credit = 64 + std::ssize(slices_) / 32;
+    const int64_t width = pattern_.mirror_vectors, most = most_with_mirrors(pattern_.entries);
+    if (width == 0) return false;
+    used_ = width * mirror_rows(rows_);
+    Stored* cleared = packed_;
+    int64_t credit = 64 + std::ssize(slices_) / 32;
     const std::span<const Slice> interior = slices_.first(pattern_.interior_slices);
     for (auto inner = slices_.begin(), outer = inner + interior.size(), middle = outer;
          inner < middle || outer < slices_.end();) {
       const bool is_inner = outer == slices_.end() || (inner < middle && inner->first_row < outer->first_row);
       const Slice& slice = *(is_inner ? inner++ : outer++);
-      for (; cleared < slice.first_row + kSliceRows; cleared += kMirrorRows) {
-        for (int64_t array = 0; array < pattern_.mirror_arrays; ++array)
-          std::fill_n(packed_ + array * stride + cleared, kMirrorRows, Stored{0});
-      }
-      if (slice.kind == Slice::Kind::diagonals && equals_its_images(slice)) {
+      Stored* const own = packed_ + (slice.first_row + kSliceRows) * width;
+      while (cleared < own + kSliceRows * width) cleared = std::fill_n(cleared, kSliceRows, Stored{0});
+      if (slice.kind == Slice::Kind::diagonals && equals_its_images(slice, own)) {
         place_of(slice) = EntriesHeader::kMirrored, ++credit;
         continue;
       }
@@ -119,18 +118,20 @@ class EntryPacker {
   }
 
   /// Writes the upper diagonals in any case. They come first, as some of its images are among them.
-  bool equals_its_images(const Slice& slice) {
+  bool equals_its_images(const Slice& slice, Stored* own) {
     SliceExtents::PerRow next = extents_of(slice).end;
     bool equals = true;
     for (const Diagonal& step : steps_of(slice) | std::views::reverse) {
-      const int64_t first = int64_t{step.place} + slice.first_row;
       const auto entry = [&](int lane) { return static_cast<Stored>(data_[--next[lane]]); };
       if (step.place == Diagonal::kNoPlace) {
         for_each_lane(step.mask, entry), equals = false;
       } else if (step.is_image) {
-        for_each_lane(step.mask, [&](int lane) { equals &= is_same(packed_[first + lane], entry(lane)); });
+        std::array<Stored, 2 * kSliceRows> image;
+        std::copy_n(own + step.place, kSliceRows, image.data());
+        std::copy_n(own + step.place + pattern_.mirror_vectors * kSliceRows, kSliceRows, &image[kSliceRows]);
+        for_each_lane(step.mask, [&](int lane) { equals &= is_same(image[step.shift + lane], entry(lane)); });
       } else {
-        for_each_lane(step.mask, [&](int lane) { packed_[first + lane] = entry(lane); });
+        for_each_lane(step.mask, [&](int lane) { own[step.place + lane] = entry(lane); });
       }
     }
     return equals;

@@ -52,7 +52,7 @@ class PatternPacker {
         mirrors_(std::span(starts_, rows_ + 1), std::span(indices_, entries_), columns_) {}
 
   void run() {
-    header_ = {.entries = static_cast<int32_t>(entries_), .mirror_arrays = mirrors_.count(), .plane = mirrors_.plane()};
+    header_ = {.entries = static_cast<int32_t>(entries_), .mirror_vectors = mirrors_.count(), .plane = mirrors_.plane()};
     for (first_row_ = 0; first_row_ < rows_; first_row_ += kWindowRows) {
       if (!check_window()) return;
       pack_window();

@@ -7,7 +7,8 @@
 //
 // The entries are an `EntriesHeader`, each slice's place among the rest, and the rest. Their values decide how they lie:
 // - Slices with equal entries may share them, as with constant coefficients.
-// - Or the upper diagonals lie in arrays by row, and a slice whose lower ones equal their mirror images reads only those.
+// - Or the upper diagonals lie in a table, [slices, mirror_vectors, 8], with padding. A slice whose lower ones equal
+//   their mirror images reads only that.
 // - Doubles that floats can hold are kept as floats.
 #pragma once
 
@@ -30,7 +31,7 @@ struct PackedHeader {
   int32_t interior_slices, boundary_slices;
   int32_t gathered_at_boundary;  ///< The entries of the boundary's slices, but for those on diagonals.
   int32_t entries;               ///< Of the matrix as it was given.
-  int32_t mirror_arrays;
+  int32_t mirror_vectors;
   int32_t plane;  ///< The rows between most of the farthest entries and their images.
   Fault fault;
 };
@@ -43,11 +44,10 @@ struct alignas(4) EntriesHeader {
 
 /// Fewer entries stay in the cache anyway.
 constexpr int64_t kLeastToCompress = 1 << 16;
-/// The arrays of diagonals, and the slices that can't use them, must together be shorter than this.
+/// The table of diagonals, and the slices that can't use it, must together be shorter than this.
 constexpr int64_t most_with_mirrors(int64_t entries) { return entries - entries / 8; }
-constexpr int64_t kMirrorRows = 512;
-/// The arrays begin in different sets of the cache.
-constexpr int64_t mirror_stride(int64_t rows) { return round_up(rows, kMirrorRows) + 80; }
+/// The rows of the table of diagonals. One slice of zeros comes first, so that any image can be loaded.
+constexpr int64_t mirror_rows(int64_t rows) { return (slices_of(rows) + 1) * kSliceRows; }
 
 struct Slice {
   enum class Kind : uint16_t {
@@ -83,11 +83,11 @@ struct Diagonal {
   static constexpr int32_t kNoPlace = INT32_MIN;
 
   int32_t offset;
-  int32_t place;  ///< Of its entries or their images in the arrays of diagonals, less the slice's first row.
+  int32_t place;  ///< In the table of diagonals, from the slice's own part.
   uint8_t mask;
   uint8_t part;  ///< Of the vector: before the worker's own, that one, or after it.
   bool is_image;
-  uint8_t unused;
+  uint8_t shift;  ///< An image begins at this lane, and goes on in the next slice.
 };
 
 constexpr int64_t mask_words(int64_t steps) { return (steps + 3) / 4; }
@@ -102,6 +102,7 @@ struct PackedProduct {
   const int32_t* places;  ///< Of those slices.
   const void* entries;
   bool are_narrow;
+  int64_t mirror_vectors;
   /// For each part of the vector, the address that column 0 would have.
   uintptr_t bases[3];
   int32_t own_begin, own_end;

@@ -178,7 +178,8 @@ PackedProduct product_of(void* out, int64_t rows, const void* pattern, const voi
           .count = std::ssize(slices),
           .places = reinterpret_cast<const int32_t*>(header + 1) + (slices.data() - interior_of(pattern).data()),
           .entries = bytes(entries) + bytes_before_entries(rows),
-          .are_narrow = header->are_narrow};
+          .are_narrow = header->are_narrow,
+          .mirror_vectors = header_of(pattern).mirror_vectors};
 }
 
 uintptr_t base_of(const void* part, int64_t bytes_before) { return reinterpret_cast<uintptr_t>(part) - bytes_before; }
@@ -271,7 +272,7 @@ KernelPtr make_interior_product(const Signature& signature, const Loops& loops, 
     };
     const std::span<const Slice> all = interior_of(in[0]);
     static const int64_t kBandBytes = getenv("BAND") ? atol(getenv("BAND")) : 256 << 10;
-    const int64_t band = kBandBytes / (kSliceRows * item * (header.mirror_arrays + 1)), plane = header.plane / kSliceRows;
+    const int64_t band = kBandBytes / (kSliceRows * item * (header.mirror_vectors + 1)), plane = header.plane / kSliceRows;
     if (static_cast<const EntriesHeader*>(in[1])->has_mirrors && plane > 2 * band)
       return for_each_in_bands(all, plane, plane / band, portion, multiply_some);
     multiply_some(share_of(all, header.entries, portion));

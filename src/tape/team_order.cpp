@@ -45,17 +45,15 @@ struct Needs {
 };
 
 void add_access(Accesses& all, const Access& access, Needs& needed) {
+  // A loop's pieces ignore one another, so each member's latest reads and writes are kept for two loops.
+  const Access *oldest = nullptr, *stale = nullptr;
   for (const Access& earlier : all) {
     if (earlier.loop != access.loop && (earlier.writes || access.writes)) needed.raise(earlier.member, earlier.turns);
+    if (earlier.member != access.member || earlier.writes != access.writes) continue;
+    if (stale == nullptr) stale = earlier.loop == access.loop ? &earlier : oldest;
+    oldest = &earlier;
   }
-  // A loop's pieces ignore one another, so each member's latest reads and writes are kept for two loops.
-  const auto is_alike = [&](const Access& other) {
-    return other.member == access.member && other.writes == access.writes;
-  };
-  auto stale =
-      std::ranges::find_if(all, [&](const Access& other) { return is_alike(other) && other.loop == access.loop; });
-  if (stale == all.end() && std::ranges::count_if(all, is_alike) == 2) stale = std::ranges::find_if(all, is_alike);
-  if (stale != all.end()) all.erase(stale);
+  if (stale != nullptr) all.erase(stale);
   all.push_back(access);
 }
 
@@ -183,14 +181,28 @@ class Router {
     return rows.strides[touch.argument - turn.first_argument][turn.axis] == 0;
   }
 
-  void add(const Turn& turn, int32_t loop, int32_t done, bool is_midway) {
-    const uint32_t doer = std::min(cut_.members[turn.statement], members_);
-    needed_.clear();
-    std::vector<Miss> misses;
+  /// Those that overlap become one. A loop over small blocks has an argument for each element of a block.
+  absl::InlinedVector<Touch, 8> touches_of(const Turn& turn, bool is_midway) {
+    absl::InlinedVector<Touch, 8> touches;
     footprints_.for_each(turn, [&](const Touch& touch) {
       if (!changing_.contains(touch.buffer)) return;
       // The first turn has waited for those bytes, and others will wait for the last.
       if (is_midway && is_in_every_turn(turn, touch)) return;
+      const auto alike = std::ranges::find_if(touches, [&](const Touch& other) {
+        return other.buffer == touch.buffer && other.writes == touch.writes && other.begin < touch.end &&
+               touch.begin < other.end;
+      });
+      if (alike == touches.end()) return touches.push_back(touch);
+      alike->begin = std::min(alike->begin, touch.begin), alike->end = std::max(alike->end, touch.end);
+    });
+    return touches;
+  }
+
+  void add(const Turn& turn, int32_t loop, int32_t done, bool is_midway) {
+    const uint32_t doer = std::min(cut_.members[turn.statement], members_);
+    needed_.clear();
+    std::vector<Miss> misses;
+    for (const Touch& touch : touches_of(turn, is_midway)) {
       const Access access{doer, loop, done, touch.writes};
       int64_t end = touch.begin;
       Stretches<Accesses>& stretches = changing_[buffers_[touch.buffer]];
@@ -204,7 +216,7 @@ class Router {
         }
         add_access(all, access, needed_);
       });
-    });
+    }
     if (const int32_t of_everyone = needed_.turns.back(); of_everyone != Needs::kNone) {
       for (uint32_t other = 0; other < members_; ++other) needed_.raise(other, of_everyone);
     }

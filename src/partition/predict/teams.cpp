@@ -86,11 +86,14 @@ plan::Plan with_best_teams(const Graph& graph, const Target& workers, absl::Func
     return compile(largest_team(workers));
   const double compiling = seconds_to_compile(graph, workers);
   std::future<plan::Plan> separate;
-  if (compiling < kShortCompile) separate = std::async(std::launch::async, compile, 1);
+  // Separate workers would each copy what one team shares, and their plan takes ten times as long to compile.
+  const bool prefers_team = workers.machine_count() == 1 && computes_patterns(graph);
+  if (compiling < kShortCompile && !prefers_team) separate = std::async(std::launch::async, compile, 1);
   plan::Plan first = compile(largest_team(workers));
   Target unasked = workers;
   unasked.use_every_worker = false;  // So members with no work aren't counted.
   const Prediction time = predict(first, unasked);
+  if (prefers_team && time.memory_bytes <= workers.memory_bytes && time.workers == workers.machines.size()) return first;
   const bool is_cheap = separate.valid() || compiling < (kCloseEnough - 1) * time.total();
   const uint32_t team = is_cheap ? 1 : second_team(workers, first, time);
   if (team == first.largest_team()) return first;

@@ -137,13 +137,12 @@ KernelPtr make_strongest_link(const Signature& signature) {
         const auto* const pulls = static_cast<const uint8_t*>(in[1]);
         auto* __restrict const out = static_cast<int32_t*>(result);
         for (int64_t row = 0; row < rows; ++row) {
-          uint64_t best = 0;
-          for (int64_t slot = row * u, end = slot + used_slots(in[0], row, u); slot < end; ++slot) {
-            const int32_t number = *b.at(slot, 1);
-            const uint64_t counts = -static_cast<uint64_t>((number > 0) & (pulls[slot] > 0));
-            best = std::max(best, (uint64_t{pulls[slot]} << 32 | static_cast<uint32_t>(number)) & counts);
-          }
-          out[row] = static_cast<int32_t>(best);
+          // A number that isn't positive makes the whole key negative.
+          int64_t best = 0;
+#pragma GCC unroll 4
+          for (int64_t slot = row * u, end = slot + used_slots(in[0], row, u); slot < end; ++slot)
+            best = std::max(best, int64_t{pulls[slot]} << 32 | (int64_t{*b.at(slot, 1)} - 1));
+          out[row] = static_cast<int32_t>(best + 1) & -int32_t{best >> 32 != 0};
         }
       });
 }

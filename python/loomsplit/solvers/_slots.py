@@ -84,7 +84,8 @@ def in_turns(operation: Callable[..., Array], arrays: Sequence[Array], table: Ar
         found = operation(*(x.reshape(-1, *x.shape[3:]) for x in own)).reshape(groups, 1, _STRETCH, *shape)
         return dynamic_update_slice(so_far, found, [0, turn, *[0] * (so_far.ndim - 2)])
 
-    start = zeros((groups, _TURNS, _STRETCH, *shape))
+    # Zeros would be made, and take memory, long before the table is there.
+    start = broadcast_to(table[(0,) * table.ndim], (groups, _TURNS, _STRETCH, *shape))
     return asarray(fori_loop(0, _TURNS, step, start, name="amg_turns", window=1)).reshape(rows, *shape)
 
 
@@ -133,8 +134,13 @@ class Transposing:
         (runs, owners), count = self.transpose, len(self._firsts)
         parts = runs.times(entries, full(len(owners), count, INT32), slots + 1)  # No other entry has that column.
         used = minimum(self._counts, _MOST_RUNS).astype(INT32)
-        own = self._firsts.astype(INT32)[:, None] + minimum(arange(_MOST_RUNS, dtype=INT32), clip(used - 1, 0)[:, None])
-        weights = broadcast_to((self._counts / maximum(used, 1))[:, None, None, None], (count, 1, _MOST_RUNS, 1))
-        whole = Slots(own, used, weights).times(parts, full(count, count, INT32), slots + 1)
-        same = Slots(own[:, :1], ones(count, INT32), ones((count, 1, 1, 1)))
+        firsts = self._firsts.astype(INT32)[:, None]
+
+        def of_rows(firsts: Array, used: Array, weight: Array) -> Array:
+            own = firsts + minimum(arange(_MOST_RUNS, dtype=INT32), clip(used - 1, 0)[:, None])
+            sums = Slots(own, used, broadcast_to(weight[:, None, None, None], (len(own), 1, _MOST_RUNS, 1)))
+            return sums.merged(parts.take(own, 0), full(len(own), count, INT32), slots + 1)
+
+        whole = in_turns(of_rows, [firsts, used, self._counts / maximum(used, 1)], parts, parts.shape[1:])
+        same = Slots(firsts, ones(count, INT32), ones((count, 1, 1, 1)))
         return same.merged(whole[:, None, 1:], arange(count, dtype=INT32), slots), whole[:, 0, 1:]

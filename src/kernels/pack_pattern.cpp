@@ -151,7 +151,7 @@ class PatternPacker {
     const Span span = span_of(first, kAdjacentRows);
     Slice slice = begin_slice(first_row_ + first, span);
     const bool may_repeat = extents.entries > 0 && slice.first_row + kSliceRows <= rows_ && is_own(span);
-    Slice& last = last_diagonals_[hash_of_spans(first) % last_diagonals_.size()];
+    Slice& last = last_diagonals_[may_repeat ? hash_of(extents, span, slice.first_row) : 0];
     if (may_repeat && repeats(slice, last, extents)) {
       slice.first_word = last.first_word, slice.steps = last.steps;
     } else {
@@ -165,13 +165,10 @@ class PatternPacker {
     return true;
   }
 
-  uint64_t hash_of_spans(int64_t first) const {
-    uint64_t hash = 0;
-    for (int64_t place = first; place < first + kSliceRows; ++place) {
-      const uint64_t row = first_row_ + place, least = spans_[place].least, most = spans_[place].most;
-      hash = std::rotl(hash, 7) + (least - row) + ((most - row) << 29);
-    }
-    return hash * 0x9E3779B97F4A7C15 >> 32;
+  static uint8_t hash_of(const SliceExtents& extents, Span span, int64_t row) {
+    uint64_t hash = (span.least - row) ^ (span.most - row) << 31;
+    for (int64_t lane = 0; lane < kSliceRows; ++lane) hash = std::rotl(hash, 5) + extents.length(lane);
+    return hash * 0x9E3779B97F4A7C15 >> 56;
   }
 
   /// Whether it is an earlier slice, moved along the main diagonal. Most of a stencil's are.
@@ -285,7 +282,7 @@ class PatternPacker {
   Slice *interior_, *boundary_;  ///< The boundary's slices are written from the end.
   int64_t used_;
   MirrorArrays mirrors_;
-  std::array<Slice, 256> last_diagonals_{};  ///< By their spans.
+  std::array<Slice, 256> last_diagonals_{};  ///< By `hash_of`.
   int32_t packed_entries_ = 0;
   int64_t first_row_ = 0;  ///< Of the window.
   std::array<Span, kWindowRows> spans_;

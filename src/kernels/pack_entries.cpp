@@ -100,31 +100,30 @@ class EntryPacker {
     used_ = width * mirror_rows(rows_);
     Stored* cleared = packed_;
     int64_t credit = 64 + std::ssize(slices_) / 32;
-    const std::span<const Slice> interior = slices_.first(pattern_.interior_slices);
-    for (auto inner = slices_.begin(), outer = inner + interior.size(), middle = outer;
+    for (auto inner = slices_.begin(), outer = inner + pattern_.interior_slices, middle = outer;
          inner < middle || outer < slices_.end();) {
       const bool is_inner = outer == slices_.end() || (inner < middle && inner->first_row < outer->first_row);
       const Slice& slice = *(is_inner ? inner++ : outer++);
       Stored* const own = packed_ + (slice.first_row + kSliceRows) * width;
       while (cleared < own + kSliceRows * width) cleared = std::fill_n(cleared, kSliceRows, Stored{0});
-      if (slice.kind == Slice::Kind::diagonals && equals_its_images(slice, own)) {
-        place_of(slice) = EntriesHeader::kMirrored, ++credit;
-        continue;
-      }
-      if (used_ + extents_of(slice).entries > most || (is_inner && --credit < 0)) return false;
-      keep(slice);
+      const SliceExtents extents = extents_of(slice);
+      if (used_ + extents.entries > most || credit < 0) return false;
+      const bool is_mirrored = slice.kind == Slice::Kind::diagonals && mirror(slice, extents, own);
+      if (!is_mirrored) keep(slice);
+      credit += is_mirrored ? 1 : -1;
     }
     return header_.has_mirrors = true;
   }
 
   /// Writes the upper diagonals in any case. They come first, as some of its images are among them.
-  bool equals_its_images(const Slice& slice, Stored* own) {
-    SliceExtents::PerRow next = extents_of(slice).end;
+  bool mirror(const Slice& slice, const SliceExtents& extents, Stored* own) {
+    SliceExtents::PerRow next = extents.end;
+    int64_t others = 0;
     bool equals = true;
     for (const Diagonal& step : steps_of(slice) | std::views::reverse) {
       const auto entry = [&](int lane) { return static_cast<Stored>(data_[--next[lane]]); };
       if (step.place == Diagonal::kNoPlace) {
-        for_each_lane(step.mask, entry), equals = false;
+        for_each_lane(step.mask, [&](int lane) { --next[lane], ++others; });
       } else if (step.is_image) {
         std::array<Stored, 2 * kSliceRows> image;
         std::copy_n(own + step.place, kSliceRows, image.data());
@@ -134,7 +133,15 @@ class EntryPacker {
         for_each_lane(step.mask, [&](int lane) { own[step.place + lane] = entry(lane); });
       }
     }
-    return equals;
+    if (!equals || 2 * others > extents.entries) return false;
+    place_of(slice) = EntriesHeader::kMirrored + static_cast<int32_t>(others > 0 ? used_ : 0);
+    for (const Diagonal& step : steps_of(slice).first(others > 0 ? slice.steps : 0)) {
+      for_each_lane(step.mask, [&](int lane) {
+        if (step.place == Diagonal::kNoPlace) packed_[used_++] = static_cast<Stored>(data_[next[lane]]);
+        ++next[lane];
+      });
+    }
+    return true;
   }
 
   [[gnu::always_inline]] static void for_each_lane(unsigned mask, auto visit) {

@@ -37,7 +37,9 @@ struct PackedHeader {
 };
 
 struct alignas(4) EntriesHeader {
-  static constexpr int32_t kMirrored = 1 << 30;  ///< As a slice's place. No word looks like a NaN.
+  /// In the place of a slice that reads the table. The rest is that of its steps which have none there, or else 0.
+  /// So no word looks like a NaN.
+  static constexpr int32_t kMirrored = 1 << 30;
 
   bool are_narrow, has_mirrors;
 };

@@ -243,6 +243,34 @@ template <class T, bool kIsInterior>
   return rows;
 }
 
+/// Where some steps have no place in the table, as those that read another worker's part of the vector.
+template <class T, class Stored, bool kIsInterior>
+PaddedSums<T> sum_partly_mirrored(const Slice& slice, const Stored* table, const Stored* others, const int32_t* words,
+                                  Parts<T, kIsInterior> x) {
+  const int64_t width = x.product.mirror_vectors * kSliceRows;
+  const Stored* const own = table + (slice.first_row + kSliceRows) * x.product.mirror_vectors;
+  const auto* steps = reinterpret_cast<const Diagonal*>(words);
+  PaddedSums<T> rows;
+  for (const Diagonal *step = steps, *end = steps + slice.steps; step < end; ++step) {
+    const T* const near = x.at(x.product.bases[kIsInterior ? 1 : step->part], int64_t{slice.origin} + step->offset);
+    const Stored* const entries = step->place == Diagonal::kNoPlace ? others : own + step->place;
+    prefetch_entries(entries);
+    if (step->is_image) {
+      rows.add_image(step->mask, entries, entries + width, step->shift, near);
+    } else if (step->place != Diagonal::kNoPlace || step->mask == kAllLanes) {
+      rows.add_padded(step->mask, entries, near);
+    } else {
+      Stored lanes[kSliceRows] = {};
+      for (int lane = 0, next = 0; lane < kSliceRows; ++lane) {
+        if (step->mask >> lane & 1) lanes[lane] = entries[next++];
+      }
+      rows.add_padded(step->mask, lanes, near);
+    }
+    if (step->place == Diagonal::kNoPlace) others += __builtin_popcount(step->mask);
+  }
+  return rows;
+}
+
 template <class T>
 [[gnu::always_inline]] inline void write_adjacent(T* out, int64_t rows, const auto found) {
   if (rows >= kSliceRows) [[likely]] {
@@ -328,6 +356,11 @@ void multiply_stored(const PackedProduct& given) {
     const int64_t rows = product.rows - slice->first_row;
     if (place == EntriesHeader::kMirrored) {
       write_adjacent(out, rows, sum_mirrored(*slice, entries, words, ahead, x));
+      continue;
+    }
+    if (place > EntriesHeader::kMirrored) {
+      const Stored* const others = entries + (place - EntriesHeader::kMirrored);
+      write_adjacent(out, rows, sum_partly_mirrored(*slice, entries, others, words, x));
       continue;
     }
     entries += place;

@@ -163,8 +163,8 @@ TEST(PackedMatrix, SymmetryAndRepeatedValuesSaveMemoryAndChangeNoBit) {
 
     kernels::EntriesHeader header{};
     std::memcpy(&header, packed.data.data(), sizeof header);
-    EXPECT_EQ(header.are_narrow, is_short && dtype == DType::float64 || (values == unsymmetric && dtype == DType::float64));
-    if (is_whole) {
+    EXPECT_EQ(header.are_narrow, (is_short || values == unsymmetric) && dtype == DType::float64);
+    if (is_whole || values != half_symmetric) {
       EXPECT_EQ(header.has_mirrors, values == symmetric || values == nearly_symmetric);
     }
     if (values == constant) {

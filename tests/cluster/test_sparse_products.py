@@ -54,6 +54,19 @@ def test_entries_that_an_outer_loop_changes_are_packed_again(cluster, tmp_path):
     assert digest(cluster.submit(graph, inputs, workers=4).result(120)) == digest(ls.run_local(graph, inputs))
 
 
+def test_products_around_a_loop_share_its_packed_matrix(cluster, tmp_path):
+    def relax(A, b):
+        return {"x": A @ ls.fori_loop(0, 3, lambda _, x: b - A @ x / 20, A @ b)}
+
+    inputs = {"A": make_matrix("p27:25", symmetric=True), "b": np.cos(np.arange(25**3))}
+    graph = ls.trace(relax, **inputs)
+    text = explanation(graph, inputs, 1, tmp_path, "--after", "choose_kernels")
+    assert "= spmv" not in text and text.count("= interior_product") == 3 and text.count("= pack_entries") == 1
+    want = digest(ls.run_local(graph, inputs))
+    for workers, team in (1, 1), (3, 1), (3, 3):
+        assert digest(cluster.submit(graph, inputs, workers=workers, team=team).result(120)) == want
+
+
 def test_a_wrong_matrix_fails_only_when_it_is_used(cluster):
     def power(indices, x, trips):
         A = ls.csr_matrix((np.ones(40), indices, np.arange(41)), (40, 40))

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <span>
 #include <utility>
 
@@ -15,6 +16,7 @@ namespace loomsplit::partition {
 namespace {
 
 using Nodes = std::span<const NodeId>;
+using Key = std::tuple<RegionId, Rank, Operands, Attrs>;
 
 class Packer {
  public:
@@ -23,7 +25,14 @@ class Packer {
   void run() {
     const LeanProducts lean(graph_);
     if (std::ranges::any_of(graph_.nodes, reads_rows_by_slot, &Node::op)) pick_in_products();
-    for_each_node(graph_, [&](NodeId id) { can_pack(graph_[id]) ? pack(id) : lean.choose(graph_, editor_, id); });
+    for_each_node(graph_, [&](NodeId id) {
+      if (can_pack(graph_[id]) && is_repeated(graph_[id])) repeated_.insert(matrix_of(graph_[id]));
+    });
+    for_each_node(graph_, [&](NodeId id) {
+      // A product outside the loop gains too, once the matrix is packed anyway.
+      const bool packs = can_pack(graph_[id]) && repeated_.contains(matrix_of(graph_[id]));
+      packs ? pack(id) : lean.choose(graph_, editor_, id);
+    });
     editor_.finish();
   }
 
@@ -43,8 +52,22 @@ class Packer {
   bool can_pack(const Node& node) const {
     const auto fits = [&](NodeId operand) { return graph_[operand].type.elements() < kMostPackedCount / 2; };
     return node.op == Op::spmv && is_float(node.type.dtype) && node.type.shape.size() == 1 &&
-           node.type.elements() > 0 && std::ranges::all_of(node.operands, fits) &&
-           outermost_loop(node, Nodes(node.operands).first(3));
+           node.type.elements() > 0 && std::ranges::all_of(node.operands, fits);
+  }
+
+  bool is_repeated(const Node& product) const {
+    return outermost_loop(product, Nodes(product.operands).first(3)).has_value();
+  }
+
+  PackedColumns columns_of(const Vector& vector) const {
+    const Nodes parts(vector.parts);
+    return {elements_of(parts.first(vector.own)), elements_of(parts.first(vector.own + 1)), elements_of(parts)};
+  }
+
+  Key matrix_of(const Node& product) const {
+    const Operands arrays(product.operands.begin(), product.operands.begin() + 3);
+    const std::optional<NodeId> loop = outermost_loop(product, arrays);
+    return {loop ? graph_[*loop].region : product.region, product.rank, arrays, columns_of(parts_of(product)).attrs()};
   }
 
   /// Of those around a node that make none of the values.
@@ -81,10 +104,11 @@ class Packer {
   }
 
   /// Products of one matrix share it.
-  NodeId add_outside(const Node& product, Op op, const Operands& operands, const Attrs& attrs) {
-    const NodeId loop = *outermost_loop(product, operands);
-    const auto [made, added] = packed_.try_emplace({graph_[loop].region, product.rank, operands, attrs});
-    if (added) made->second = add(loop, product, op, operands, attrs);
+  NodeId add_outside(NodeId id, Op op, const Operands& operands, const Attrs& attrs) {
+    const Node product = graph_[id];
+    const NodeId before = outermost_loop(product, operands).value_or(id);
+    const auto [made, added] = packed_.try_emplace({graph_[before].region, product.rank, operands, attrs});
+    if (added) made->second = add(before, product, op, operands, attrs);
     return made->second;
   }
 
@@ -99,10 +123,10 @@ class Packer {
     const auto [parts, position] = parts_of(product);
     const Nodes before = Nodes(parts).first(position), after = Nodes(parts).subspan(position + 1);
     const NodeId own = parts[position];
-    const PackedColumns columns{elements_of(before), elements_of(parts) - elements_of(after), elements_of(parts)};
+    const PackedColumns columns = columns_of({parts, position});
 
-    const NodeId pattern = add_outside(product, Op::pack_pattern, {indptr, indices}, columns.attrs());
-    const NodeId entries = add_outside(product, Op::pack_entries, {pattern, indptr, data}, {});
+    const NodeId pattern = add_outside(id, Op::pack_pattern, {indptr, indices}, columns.attrs());
+    const NodeId entries = add_outside(id, Op::pack_entries, {pattern, indptr, data}, {});
     NodeId rows =
         add(id, product, Op::interior_product, {pattern, entries, own}, {product.type.elements(), columns.own_begin});
     if (parts.size() > 1) {
@@ -153,7 +177,7 @@ class Packer {
     if (lookup.op == Op::pick) return;
     // What is left of it fails as it would have.
     const NodeId stray = outermost_loop(lookup, {&indices, 1})
-                             ? add_outside(lookup, Op::first_stray, {indices}, {-size, size})
+                             ? add_outside(rows, Op::first_stray, {indices}, {-size, size})
                              : add(rows, lookup, Op::first_stray, {indices}, {-size, size});
     Node& check = graph_[rows];
     check.op = Op::ravel_index, check.type = graph_[stray].type;
@@ -162,7 +186,8 @@ class Packer {
 
   Graph& graph_;
   Editor editor_;
-  std::map<std::tuple<RegionId, Rank, Operands, Attrs>, NodeId> packed_;
+  std::set<Key> repeated_;  ///< The matrices that a loop multiplies by.
+  std::map<Key, NodeId> packed_;
 };
 
 }  // namespace

@@ -24,6 +24,9 @@ struct PackedColumns {
   Attrs attrs() const { return {own_begin, own_end, count}; }
 };
 
+/// The attribute of `pack_entries`: whether the run's cores ask for more than their machine's memory delivers.
+inline bool is_bus_full(const Attrs& attrs) { return attrs[0] != 0; }
+
 constexpr int64_t slices_of(int64_t rows) { return divide_up(rows, kSliceRows); }
 
 /// Room for any pattern, in 32-bit words. Most leave much of it untouched.

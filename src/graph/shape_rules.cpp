@@ -505,7 +505,7 @@ Type pack_pattern(Types operands, const Attrs& attrs) {
 }
 
 Type pack_entries(Types operands, const Attrs& attrs) {
-  expect_attrs(attrs, 0);
+  expect_attrs(attrs, 1);
   const DType dtype = operands[2]->dtype;
   const int64_t before = bytes_before_entries(operands[1]->elements() - 1) / static_cast<int64_t>(size_of(dtype));
   return {dtype, {before + operands[2]->elements()}};

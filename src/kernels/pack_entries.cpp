@@ -33,9 +33,12 @@ class EntryPacker {
         places_(reinterpret_cast<int32_t*>(&header_ + 1)),
         packed_(reinterpret_cast<Stored*>(bytes(result) + bytes_before_entries(rows))) {}
 
-  void run() {
+  void run(bool is_bus_full) {
+    // The images of long rows come late from the cache, so those gain only where bytes are all that counts.
+    constexpr int64_t kMostVectorsOfShortRows = 24;
+    const bool may_mirror = is_bus_full || pattern_.mirror_vectors <= kMostVectorsOfShortRows;
     header_ = {.are_narrow = sizeof(Stored) < sizeof(T)};
-    if (pattern_.entries >= kLeastToCompress && (share() || mirror())) return;
+    if (pattern_.entries >= kLeastToCompress && (share() || (may_mirror && mirror()))) return;
     used_ = 0;
     for (const Slice& slice : slices_) keep(slice);
   }
@@ -165,13 +168,13 @@ class EntryPacker {
 template <class T, class Index>
 KernelPtr make_typed(const Signature& signature) {
   const int64_t rows = signature.operands[1].elements() - 1, entries = signature.operands[2].elements();
-  return kernel_from([=](void* result, Operands in, void*) {
+  return kernel_from([=, is_full = is_bus_full(signature.attrs)](void* result, Operands in, void*) {
     if constexpr (std::is_same_v<T, double>) {
       const auto fits = [](double entry) { return static_cast<float>(entry) == entry; };
       if (entries >= kLeastToCompress && std::ranges::all_of(std::span(static_cast<const T*>(in[2]), entries), fits))
-        return EntryPacker<T, float, Index>(result, in, rows).run();
+        return EntryPacker<T, float, Index>(result, in, rows).run(is_full);
     }
-    EntryPacker<T, T, Index>(result, in, rows).run();
+    EntryPacker<T, T, Index>(result, in, rows).run(is_full);
   });
 }
 

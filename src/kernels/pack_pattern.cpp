@@ -10,7 +10,7 @@
 #include "graph/hub_sums.h"
 #include "kernels/families.h"
 #include "kernels/indices.h"
-#include "kernels/mirror_arrays.h"
+#include "kernels/mirror_table.h"
 #include "kernels/slice_extents.h"
 
 namespace loomsplit::kernels {
@@ -52,7 +52,8 @@ class PatternPacker {
         mirrors_(std::span(starts_, rows_ + 1), std::span(indices_, entries_), columns_) {}
 
   void run() {
-    header_ = {.entries = static_cast<int32_t>(entries_), .mirror_vectors = mirrors_.count(), .plane = mirrors_.plane()};
+    header_ = {
+        .entries = static_cast<int32_t>(entries_), .mirror_vectors = mirrors_.vectors(), .plane = mirrors_.plane()};
     for (first_row_ = 0; first_row_ < rows_; first_row_ += kWindowRows) {
       if (!check_window()) return;
       pack_window();
@@ -281,7 +282,7 @@ class PatternPacker {
   std::span<Slice> slices_;
   Slice *interior_, *boundary_;  ///< The boundary's slices are written from the end.
   int64_t used_;
-  MirrorArrays mirrors_;
+  MirrorTable mirrors_;
   std::array<Slice, 256> last_diagonals_{};  ///< By `hash_of`.
   int32_t packed_entries_ = 0;
   int64_t first_row_ = 0;  ///< Of the window.

@@ -5,7 +5,8 @@
 // A pattern is a `PackedHeader`, a `Slice` for each slice, and then the words that those point to. Alike slices share
 // their words. Zeros, which a failed run leaves, are a pattern with no slices.
 //
-// The entries are an `EntriesHeader`, each slice's place among the rest, and the rest. Their values decide how they lie:
+// The entries are an `EntriesHeader`, each slice's place among the rest, and the rest. Their values decide how they
+// lie:
 // - Slices with equal entries may share them, as with constant coefficients.
 // - Or the upper diagonals lie in a table, [slices, mirror_vectors, 8], with padding. A slice whose lower ones equal
 //   their mirror images reads only that.
@@ -100,7 +101,7 @@ struct PackedProduct {
   int64_t rows;
   const int32_t* words;
   const Slice* slices;
-  int64_t count;  ///< Of slices.
+  int64_t count;          ///< Of slices.
   const int32_t* places;  ///< Of those slices.
   const void* entries;
   bool are_narrow;

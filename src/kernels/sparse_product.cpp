@@ -271,8 +271,9 @@ KernelPtr make_interior_product(const Signature& signature, const Loops& loops, 
       multiply(product);
     };
     const std::span<const Slice> all = interior_of(in[0]);
-    static const int64_t kBandBytes = getenv("BAND") ? atol(getenv("BAND")) : 256 << 10;
-    const int64_t band = kBandBytes / (kSliceRows * item * (header.mirror_vectors + 1)), plane = header.plane / kSliceRows;
+    constexpr int64_t kBandBytes = 512 << 10;
+    const int64_t band = kBandBytes / (kSliceRows * item * (header.mirror_vectors + 1)),
+                  plane = header.plane / kSliceRows;
     if (static_cast<const EntriesHeader*>(in[1])->has_mirrors && plane > 2 * band)
       return for_each_in_bands(all, plane, plane / band, portion, multiply_some);
     multiply_some(share_of(all, header.entries, portion));

@@ -148,7 +148,7 @@ plan::Plan finish(PassRunner&& passes, const Target& target, const Fusion& fusio
   });
   passes.run("choose_loads", choose_loads);
   passes.run("shift_late", shift_late);
-  passes.run("choose_kernels", choose_kernels);
+  passes.run("choose_kernels", choose_kernels, target);
 
   return lower(std::move(passes).finish(), target, fusion);
 }

@@ -9,7 +9,6 @@
 namespace loomsplit::kernels {
 namespace {
 
-const int KNOB = atoi(getenv("KNOB") ?: "3"), AHEAD = atoi(getenv("AHEAD") ?: "4096");
 template <class T>
 using SliceOf = Vector<T, kSliceRows * sizeof(T)>;
 
@@ -221,19 +220,21 @@ template <class T, bool kIsInterior>
 }
 
 template <class T, bool kIsInterior>
-[[gnu::always_inline]] inline PaddedSums<T> sum_mirrored(const Slice& slice, const auto* table, const int32_t* words, int64_t ahead, Parts<T, kIsInterior> x) {
+[[gnu::always_inline]] inline PaddedSums<T> sum_mirrored(const Slice& slice, const auto* table, const int32_t* words,
+                                                         int64_t ahead, Parts<T, kIsInterior> x) {
   const int64_t width = x.product.mirror_vectors * kSliceRows;
   PaddedSums<T> rows;
   const T* const near = x.at(x.product.bases[1], slice.origin);
   const auto* const own = table + (slice.first_row + kSliceRows) * x.product.mirror_vectors;
   const auto* step = reinterpret_cast<const Diagonal*>(words);
   const Diagonal* const end = step + slice.steps;
-  // Only the slice's own part comes from memory, which is kept busy evenly.
+  // Only the slice's own part comes from memory. Every step asks for some, so that memory never idles.
+  constexpr int64_t kBytesAhead = 4096;
   const uint32_t pace = static_cast<uint32_t>(width * sizeof *own) / (slice.steps | 1U) + 1;
-  const char* wanted = reinterpret_cast<const char*>(own) + AHEAD;
+  const char* wanted = reinterpret_cast<const char*>(own) + kBytesAhead;
   for (; step < end && step->is_image; ++step) {
     __builtin_prefetch(wanted += pace);
-    if (KNOB & 1) __builtin_prefetch(own + step->place + ahead);
+    __builtin_prefetch(own + step->place + ahead);
     rows.add_image(step->mask, own + step->place, own + step->place + width, step->shift, near + step->offset);
   }
   for (; step < end; ++step) {
@@ -322,8 +323,8 @@ template <class Column, class T, class Stored, bool kIsInterior>
                                                      Parts<T, kIsInterior> x) {
   const auto steps = [&] {
     return ColumnSteps<Column, T, Stored, kIsInterior>{entries, reinterpret_cast<const uint8_t*>(words),
-                                               reinterpret_cast<const char*>(words + (slice.steps + 3) / 4),
-                                               slice.origin, x};
+                                                       reinterpret_cast<const char*>(words + (slice.steps + 3) / 4),
+                                                       slice.origin, x};
   };
   if (slice.steps > kFirstLeafOfAHub) [[unlikely]]
     return sum_hubs<T>(slice.steps, steps());

@@ -18,9 +18,19 @@ namespace {
 using Nodes = std::span<const NodeId>;
 using Key = std::tuple<RegionId, Rank, Operands, Attrs>;
 
+/// The first machine stands for all.
+bool fills_bus(const Target& target) {
+  const uint32_t machine = target.machines.front();
+  uint32_t cores = 0;
+  for (size_t rank = 0; rank < target.machines.size(); ++rank)
+    cores += target.machines[rank] == machine ? target.team_of(rank) : 0;
+  const MachineSpeed speed = target.speed_of(machine);
+  return cores * speed.core_bytes_a_ns > speed.machine_bytes_a_ns;
+}
+
 class Packer {
  public:
-  explicit Packer(Graph& graph) : graph_(graph), editor_(graph) {}
+  Packer(Graph& graph, bool is_bus_full) : graph_(graph), editor_(graph), is_bus_full_(is_bus_full) {}
 
   void run() {
     const LeanProducts lean(graph_);
@@ -126,7 +136,7 @@ class Packer {
     const PackedColumns columns = columns_of({parts, position});
 
     const NodeId pattern = add_outside(id, Op::pack_pattern, {indptr, indices}, columns.attrs());
-    const NodeId entries = add_outside(id, Op::pack_entries, {pattern, indptr, data}, {});
+    const NodeId entries = add_outside(id, Op::pack_entries, {pattern, indptr, data}, {is_bus_full_ ? 1 : 0});
     NodeId rows =
         add(id, product, Op::interior_product, {pattern, entries, own}, {product.type.elements(), columns.own_begin});
     if (parts.size() > 1) {
@@ -186,12 +196,13 @@ class Packer {
 
   Graph& graph_;
   Editor editor_;
+  bool is_bus_full_;
   std::set<Key> repeated_;  ///< The matrices that a loop multiplies by.
   std::map<Key, NodeId> packed_;
 };
 
 }  // namespace
 
-void choose_kernels(Graph& graph) { Packer(graph).run(); }
+void choose_kernels(Graph& graph, const Target& target) { Packer(graph, fills_bus(target)).run(); }
 
 }  // namespace loomsplit::partition

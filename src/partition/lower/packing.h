@@ -4,12 +4,13 @@
 #pragma once
 
 #include "graph/graph.h"
+#include "partition/target.h"
 
 namespace loomsplit::partition {
 
 /// Packs each sparse matrix that a loop multiplies by vectors and doesn't change, before that loop. The product then
 /// reads the worker's own part of the vector where it lies, and does the rows that need no more while the rest travels.
 /// Products just outside that loop use it too. Dense products are made lean.
-void choose_kernels(Graph& graph);
+void choose_kernels(Graph& graph, const Target& target);
 
 }  // namespace loomsplit::partition

@@ -93,7 +93,8 @@ plan::Plan with_best_teams(const Graph& graph, const Target& workers, absl::Func
   Target unasked = workers;
   unasked.use_every_worker = false;  // So members with no work aren't counted.
   const Prediction time = predict(first, unasked);
-  if (prefers_team && time.memory_bytes <= workers.memory_bytes && time.workers == workers.machines.size()) return first;
+  if (prefers_team && time.memory_bytes <= workers.memory_bytes && time.workers == workers.machines.size())
+    return first;
   const bool is_cheap = separate.valid() || compiling < (kCloseEnough - 1) * time.total();
   const uint32_t team = is_cheap ? 1 : second_team(workers, first, time);
   if (team == first.largest_team()) return first;

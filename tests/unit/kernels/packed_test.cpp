@@ -67,7 +67,7 @@ Array expect_spmv(const Array& indptr, const Array& indices, const Array& data, 
   const kernels::Isa baseline = kernels::Isa::baseline;
   const std::string wanted = outcome_of([&] { return run(baseline, Op::spmv, {indptr, indices, data, x}); });
   const Array pattern = run(baseline, Op::pack_pattern, {indptr, indices}, PackedColumns{begin, end, columns}.attrs());
-  Array entries = run(baseline, Op::pack_entries, {pattern, indptr, data});
+  Array entries = run(baseline, Op::pack_entries, {pattern, indptr, data}, {1});
   const Array own = part(x, begin, end);
   for (const kernels::Isa isa : kernels::supported_isas()) {
     for (const uint32_t members : {1, 3}) {
@@ -113,7 +113,8 @@ TEST(PackedMatrix, MultipliesAndFailsAsSpmvDoes) {
 Matrix stencil(int64_t line, int64_t plane, int64_t nodes, int64_t block, std::vector<double>& data, auto value) {
   Matrix matrix{{0}};
   for (int64_t row = 0; row < nodes * block; ++row) {
-    for (const int64_t offset : {-plane, -line - 1, -line, int64_t{-1}, int64_t{0}, int64_t{1}, line, line + 1, plane}) {
+    for (const int64_t offset :
+         {-plane, -line - 1, -line, int64_t{-1}, int64_t{0}, int64_t{1}, line, line + 1, plane}) {
       const int64_t node = row / block, other = node + offset;
       if (other < 0 || other >= nodes || (std::abs(offset) == 1 && other / line != node / line)) continue;
       for (int64_t column = other * block; column < (other + 1) * block; ++column)
@@ -150,7 +151,8 @@ TEST(PackedMatrix, SymmetryAndRepeatedValuesSaveMemoryAndChangeNoBit) {
     }
     const int64_t all = nodes * block, begin = is_whole ? 0 : random.between(1, 999), end = all - begin / 2;
     matrix.indptr = {matrix.indptr.begin() + begin, matrix.indptr.begin() + end + 1};
-    const DType index = random.pick({DType::int32, DType::int64}), dtype = seed % 3 == 0 ? DType::float32 : DType::float64;
+    const DType index = random.pick({DType::int32, DType::int64}),
+                dtype = seed % 3 == 0 ? DType::float32 : DType::float64;
     const auto floats = [&](const std::vector<double>& from) {
       const Bytes data(reinterpret_cast<const char*>(from.data()), from.size() * sizeof(double));
       return run(kernels::Isa::baseline, Op::cast, {{{DType::float64, {std::ssize(from)}}, data}},
@@ -158,8 +160,8 @@ TEST(PackedMatrix, SymmetryAndRepeatedValuesSaveMemoryAndChangeNoBit) {
     };
     std::vector<double> x(all);
     for (double& each : x) each = random.one_in(999) ? HUGE_VAL : static_cast<double>(random.between(-99, 99)) / 7;
-    const Array packed =
-        expect_spmv(integers(matrix.indptr, index), integers(matrix.indices, index), floats(entries), floats(x), begin, end);
+    const Array packed = expect_spmv(integers(matrix.indptr, index), integers(matrix.indices, index), floats(entries),
+                                     floats(x), begin, end);
 
     kernels::EntriesHeader header{};
     std::memcpy(&header, packed.data.data(), sizeof header);

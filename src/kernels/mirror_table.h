@@ -14,12 +14,12 @@ namespace loomsplit::kernels {
 
 /// Each common diagonal of the worker's own columns has a vector in each slice of the table. Diagonals that no row has
 /// together share one, as those of blocks do. It comes from a sample of rows, which needn't be sound.
-class MirrorArrays {
+class MirrorTable {
  public:
   static constexpr int kMost = 256;
 
   template <class Index>
-  MirrorArrays(std::span<const Index> starts, std::span<const Index> indices, const PackedColumns& columns) {
+  MirrorTable(std::span<const Index> starts, std::span<const Index> indices, const PackedColumns& columns) {
     if (std::ssize(indices) < kLeastToCompress) return;
     const auto for_each_upper = [&](int64_t sample, auto visit) {
       const int64_t row = sample * 2654435761 % (std::ssize(starts) - 1), first = starts[row], end = starts[row + 1];
@@ -42,10 +42,10 @@ class MirrorArrays {
       }
     }
     assign(together);
-    if (arrays_ * mirror_rows(std::ssize(starts) - 1) > most_with_mirrors(std::ssize(indices))) count_ = arrays_ = 0;
+    if (vectors_ * mirror_rows(std::ssize(starts) - 1) > most_with_mirrors(std::ssize(indices))) count_ = vectors_ = 0;
   }
 
-  int32_t count() const { return arrays_; }
+  int32_t vectors() const { return vectors_; }
 
   /// The middle of the farthest cluster of diagonals.
   int32_t plane() const {
@@ -65,11 +65,11 @@ class MirrorArrays {
       const int64_t diagonal = step.offset + shift;
       const int index = index_of(std::abs(diagonal));
       if (step.part != 1 || index == kMost) continue;
-      const int array = kept_[index].array;
+      const int vector = kept_[index].vector;
       step.is_image = diagonal < 0;
-      if (!step.is_image && (std::exchange(taken[array], taken[array] | step.mask) & step.mask) != 0) continue;
+      if (!step.is_image && (std::exchange(taken[vector], taken[vector] | step.mask) & step.mask) != 0) continue;
       const int64_t back = step.is_image ? divide_up(-diagonal, kSliceRows) : 0;
-      step.place = static_cast<int32_t>((array - back * arrays_) * kSliceRows);
+      step.place = static_cast<int32_t>((vector - back * vectors_) * kSliceRows);
       step.shift = static_cast<uint8_t>(step.is_image ? back * kSliceRows + diagonal : 0);
     }
   }
@@ -79,7 +79,7 @@ class MirrorArrays {
 
   struct Kept {
     int32_t diagonal;
-    int16_t rows, array;
+    int16_t rows, vector;
   };
 
   std::span<Kept> kept() { return std::span(kept_).first(count_); }
@@ -105,16 +105,16 @@ class MirrorArrays {
     for (int index = 0; index < count_; ++index) {
       std::bitset<kMost> in_use;
       for (int earlier = 0; earlier < index; ++earlier) {
-        if (together[index][earlier]) in_use.set(kept_[earlier].array);
+        if (together[index][earlier]) in_use.set(kept_[earlier].vector);
       }
-      int16_t& array = kept_[index].array;
-      while (in_use[array]) ++array;
-      arrays_ = std::max(arrays_, array + 1);
+      int16_t& vector = kept_[index].vector;
+      while (in_use[vector]) ++vector;
+      vectors_ = std::max(vectors_, vector + 1);
     }
   }
 
   std::array<Kept, kMost> kept_{};  ///< In the order of their diagonals.
-  int count_ = 0, arrays_ = 0;
+  int count_ = 0, vectors_ = 0;
 };
 
 }  // namespace loomsplit::kernels

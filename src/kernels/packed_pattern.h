@@ -5,8 +5,7 @@
 // A pattern is a `PackedHeader`, a `Slice` for each slice, and then the words that those point to. Alike slices share
 // their words. Zeros, which a failed run leaves, are a pattern with no slices.
 //
-// The entries are an `EntriesHeader`, each slice's place among the rest, and the rest. Their values decide how they
-// lie:
+// The entries are an `EntriesHeader`, each slice's place among the rest, and the rest. The values decide which way:
 // - Slices with equal entries may share them, as with constant coefficients.
 // - Or the upper diagonals lie in a table, [slices, mirror_vectors, 8], with padding. A slice whose lower ones equal
 //   their mirror images reads only that.

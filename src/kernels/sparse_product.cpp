@@ -154,6 +154,8 @@ std::span<const Slice> share_of(std::span<const Slice> all, int64_t entries, Por
   return {start_of(portion.index), start_of(portion.index + 1)};
 }
 
+constexpr int64_t kBandBytes = 512 << 10;
+
 /// Goes through one band of each plane before the next band, so that mirror images are still in the cache.
 void for_each_in_bands(std::span<const Slice> all, int64_t plane, int64_t bands, Portion portion, auto visit) {
   const int64_t count = std::ssize(all), first = portion.first_of(count), end = portion.end_of(count);
@@ -271,9 +273,8 @@ KernelPtr make_interior_product(const Signature& signature, const Loops& loops, 
       multiply(product);
     };
     const std::span<const Slice> all = interior_of(in[0]);
-    constexpr int64_t kBandBytes = 512 << 10;
-    const int64_t band = kBandBytes / (kSliceRows * item * (header.mirror_vectors + 1)),
-                  plane = header.plane / kSliceRows;
+    const int64_t plane = header.plane / kSliceRows;
+    const int64_t band = kBandBytes / (kSliceRows * item * (header.mirror_vectors + 1));
     if (static_cast<const EntriesHeader*>(in[1])->has_mirrors && plane > 2 * band)
       return for_each_in_bands(all, plane, plane / band, portion, multiply_some);
     multiply_some(share_of(all, header.entries, portion));

@@ -348,6 +348,7 @@ template <class T, class Stored, bool kIsInterior>
 void multiply_stored(const PackedProduct& given) {
   const PackedProduct product = given;  // No store can change a copy.
   const Parts<T, kIsInterior> x{product};
+  // Images are fetched some whole slices ahead.
   const int64_t width = product.mirror_vectors * kSliceRows, ahead = width > 0 ? (256 / width + 1) * width : 0;
   for (const Slice* slice = product.slices; slice < product.slices + product.count; ++slice) {
     T* out = static_cast<T*>(product.out) + slice->first_row;

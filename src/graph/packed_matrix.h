@@ -24,11 +24,17 @@ struct PackedColumns {
   Attrs attrs() const { return {own_begin, own_end, count}; }
 };
 
+/// The attribute of `pack_entries`: whether the run's cores ask for more than their machine's memory delivers.
+inline bool is_bus_full(const Attrs& attrs) { return attrs[0] != 0; }
+
 constexpr int64_t slices_of(int64_t rows) { return divide_up(rows, kSliceRows); }
 
 /// Room for any pattern, in 32-bit words. Most leave much of it untouched.
 constexpr int64_t packed_pattern_words(int64_t rows, int64_t entries) {
   return 32 + 18 * slices_of(rows) + entries + entries / 8;
 }
+
+/// Packed entries begin with a header and a word for each slice.
+constexpr int64_t bytes_before_entries(int64_t rows) { return 64 + round_up<int64_t>(4 * slices_of(rows), 64); }
 
 }  // namespace loomsplit

@@ -9,6 +9,9 @@
 
 namespace loomsplit::formats {
 
+/// Of a file's arrays, in an error.
+constexpr size_t kMostListedNames = 20;
+
 /// Throws `invalid` with a reason that speaks of the file as "it".
 class Format {
  public:
@@ -22,6 +25,10 @@ class Format {
 };
 
 std::unique_ptr<Format> open_npy(File file);
+/// An array that lies in the file as it does in memory.
+std::unique_ptr<Format> open_dense(File file, uint64_t start, const Type& type);
+/// Takes the file, unless it is of another kind. That gives null.
+std::unique_ptr<Format> open_safetensors(File& file, const std::string& name);
 /// Null if it is no HDF5 file.
 std::unique_ptr<Format> open_hdf5(File file, const files::OpenArray& array);
 std::unique_ptr<Format> open_zarr(const std::string& name);

@@ -20,7 +20,6 @@ namespace {
 
 constexpr H5Z_filter_t kLzfFilter = 32000;  ///< h5py's own.
 constexpr int64_t kChunksAtOnce = 1024;
-constexpr size_t kMostListedNames = 20;
 
 /// The third of its parameters is the size of a chunk. Filters before it may have added a little.
 size_t unpack_lzf(unsigned /*flags*/, size_t count, const unsigned parameters[], size_t bytes, size_t* room,

@@ -11,18 +11,10 @@ constexpr int64_t kColumnBytes = 16 << 10, kColumnBytesOnS3 = 512 << 10;
 
 Box reversed(const Box& box) { return {{box.start.rbegin(), box.start.rend()}, {box.size.rbegin(), box.size.rend()}}; }
 
-class Npy final : public Format {
+class Dense final : public Format {
  public:
-  explicit Npy(File file) : file_(std::move(file)) {
-    header_ = arrays::read_npy_header([&](std::span<char> buffer) {
-      const size_t count = file_.read_some(start_, buffer);
-      start_ += count;
-      return count;
-    });
-    const uint64_t size = file_.size(), needed = start_ + header_.type.bytes();
-    require(size >= needed, "it is cut short: it has {} of its {} bytes", size, needed);
-    require(size == needed, "it is longer than its array");
-  }
+  Dense(File file, uint64_t start, arrays::NpyHeader header)
+      : file_(std::move(file)), start_(start), header_(std::move(header)) {}
 
   files::Layout layout() const override {
     const auto& [dtype, shape] = header_.type;
@@ -55,13 +47,28 @@ class Npy final : public Format {
   }
 
   File file_;
-  uint64_t start_ = 0;
+  uint64_t start_;
   arrays::NpyHeader header_;
   Bytes columns_;
 };
 
 }  // namespace
 
-std::unique_ptr<Format> open_npy(File file) { return std::make_unique<Npy>(std::move(file)); }
+std::unique_ptr<Format> open_npy(File file) {
+  uint64_t start = 0;
+  const arrays::NpyHeader header = arrays::read_npy_header([&](std::span<char> buffer) {
+    const size_t count = file.read_some(start, buffer);
+    start += count;
+    return count;
+  });
+  const uint64_t size = file.size(), needed = start + header.type.bytes();
+  require(size >= needed, "it is cut short: it has {} of its {} bytes", size, needed);
+  require(size == needed, "it is longer than its array");
+  return std::make_unique<Dense>(std::move(file), start, header);
+}
+
+std::unique_ptr<Format> open_dense(File file, uint64_t start, const Type& type) {
+  return std::make_unique<Dense>(std::move(file), start, arrays::NpyHeader{type});
+}
 
 }  // namespace loomsplit::formats

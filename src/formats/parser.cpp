@@ -30,10 +30,11 @@ std::unique_ptr<Format> open_any(const files::OpenArray& array) {
     require(array.name.empty(), "a .npy file holds one array, which has no name");
     return open_npy(*std::move(file));
   }
+  if (std::unique_ptr<Format> tensor = open_safetensors(*file, array.name)) return tensor;
   require(!start.starts_with("CDF"), "it is classic netCDF; convert it with `nccopy -k nc4`");
   require(!start.starts_with("PK"), "it is an archive, as .npz files are; unpack it");
   std::unique_ptr<Format> hdf5 = open_hdf5(*std::move(file), array);
-  require(hdf5 != nullptr, "it is not a .npy file, an HDF5 file or a Zarr store");
+  require(hdf5 != nullptr, "it is not a .npy file, an HDF5 or safetensors file, or a Zarr store");
   return hdf5;
 }
 

@@ -1,5 +1,7 @@
 """What the tests of files by reference share."""
 
+import json
+
 import h5py
 import numpy as np
 import zarr
@@ -11,8 +13,20 @@ def noise(*shape):
     return np.random.default_rng().random(shape)
 
 
+def write_safetensors(path, arrays, **wrong_fields):
+    header, data = {"__metadata__": {"format": "pt"}}, b""
+    for name, x in arrays.items():
+        dtype = "BOOL" if x.dtype == bool else f"{x.dtype.kind.upper()}{8 * x.itemsize}"
+        ends = [len(data), len(data := data + x.tobytes())]
+        header[name] = {"dtype": dtype, "shape": x.shape, "data_offsets": ends} | wrong_fields
+    path.write_bytes(len(text := json.dumps(header).encode()).to_bytes(8, "little") + text + data)
+    return path
+
+
 def save(path, array):
-    if path.suffix == ".h5":
+    if path.suffix == ".safetensors":
+        write_safetensors(path, {"u": array})
+    elif path.suffix == ".h5":
         with h5py.File(path, "w") as file:
             file.create_dataset("u", data=array, chunks=True, compression="lzf")
     elif path.suffix == ".zarr":

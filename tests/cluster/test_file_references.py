@@ -12,14 +12,14 @@ import pytest
 import requests
 import scipy.sparse
 import zarr
-from file_support import noise, save, smooth, smoothing, submit_and_then
+from file_support import noise, save, smooth, smoothing, submit_and_then, write_safetensors
 from launch_support import eventually
 
 import loomsplit as ls
 from bench.reference import digest
 
 
-@pytest.mark.parametrize("name", ["u.npy", "fortran.npy", "u.h5", "u.zarr"])
+@pytest.mark.parametrize("name", ["u.npy", "fortran.npy", "u.h5", "u.zarr", "u.safetensors"])
 def test_a_file_gives_the_bits_of_its_array(cluster, tmp_path, name):
     u = noise(1201, 1103)
     file, graph = save(tmp_path / name, u), smoothing(u)
@@ -311,3 +311,15 @@ def test_plain_http(cluster, tmp_path, job):
     job.check({**cluster.run(run).result(), "x": np.load(tmp_path / "x.npy")})
     for path in ("x.h5", f"{tmp_path}/../x.h5", "s3://bucket/x.npy", 5):
         assert post("/v1/runs", json={**body, "inputs": {**inputs, "x": {"file": path}}}).status_code == 400
+
+
+def test_safetensors_from_the_command_line_and_over_http(cluster, cli, tmp_path, job):
+    path = write_safetensors(tmp_path / "in.safetensors", {"a.trips": np.int64(5), "a.x": job.x})
+    job.graph.save(tmp_path / "graph")
+    cli("run", "graph", "-i", f"x=file:{path}#a.x", "-i", f"trips=copy:{path}#a.trips", "-o", "y.npz", url=cluster.url)
+    job.check(dict(np.load(tmp_path / "y.npz")))
+    kind = {"Content-Type": "application/octet-stream"}
+    graph = requests.post(cluster.url + "/v1/chunks", job.graph.to_bytes(), headers=kind, timeout=60).json()["chunks"]
+    inputs = {name: {"file": str(path), "name": f"a.{name}"} for name in ("x", "trips")}
+    run = requests.post(cluster.url + "/v1/runs", json={"graph": graph, "inputs": inputs}, timeout=60).json()["id"]
+    job.check(cluster.run(run).result())

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 import xarray
 import zarr
+from file_support import write_safetensors
 
 import loomsplit as ls
 
@@ -45,6 +46,10 @@ def save_hdf5(folder, array, **options):
     with h5py.File(folder / "u.h5", "w") as file:
         file.create_dataset("u", data=array, **options)
     return folder / "u.h5"
+
+
+def save_safetensors(folder, array):
+    return write_safetensors(folder / "u.safetensors", {"u": array})
 
 
 def save_zarr(folder, array, **options):
@@ -222,7 +227,29 @@ def test_what_xarray_wrote(tmp_path):
             ls.file(tmp_path / location)
 
 
-@pytest.mark.parametrize("save", [save_npy, save_hdf5, save_zarr])
+def test_safetensors_of_every_dtype_and_shape(tmp_path):
+    arrays = {f"layer.{code}": values((9, 4), code) for code in "? i1 u1 f2 f4 f8 i2 i4 i8 u2 u4 u8 c8".split()}
+    arrays |= {str(shape): values(shape) for shape in [*SHAPES, (70, 9001)]}
+    path = write_safetensors(tmp_path / "model.safetensors", arrays)
+    for name, array in arrays.items():
+        assert_holds(ls.file(path, name), array)
+    assert ls.file(path, "(70, 9001)")[3:60:7, 8000:].tobytes() == arrays["(70, 9001)"][3:60:7, 8000:].tobytes()
+    for name in (None, "layer", "__metadata__"):
+        with pytest.raises(ls.Invalid, match=r"name one of its tensors: \(\), .*layer\.f4"):
+            ls.file(path, name)
+
+
+@pytest.mark.parametrize("entry, cause", [
+    ({"dtype": "F8_E4M3"}, "F8_E4M3 is not supported"), ({"shape": [3, 3]}, "wrong size"),
+    ({"shape": [-2, -3]}, "damaged"), ({"shape": [2.5, 3]}, "damaged"), ({"shape": [2**62, 4]}, "over the limit"),
+    ({"data_offsets": [8, 56]}, "cut short"), ({"data_offsets": [2**64 - 48, 0]}, "damaged"), ({"dtype": 5}, "damaged"),
+])
+def test_a_wrong_header_of_safetensors_is_refused(tmp_path, entry, cause):
+    with pytest.raises(ls.Invalid, match=cause):
+        ls.file(write_safetensors(tmp_path / "u.safetensors", {"u": values((2, 3))}, **entry))
+
+
+@pytest.mark.parametrize("save", [save_npy, save_hdf5, save_safetensors, save_zarr])
 def test_a_file_that_is_cut_short_is_named(tmp_path, save):
     path = save(tmp_path, values((100, 10)))
     cut = path / "0.0" if path.is_dir() else path

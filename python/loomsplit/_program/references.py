@@ -95,7 +95,7 @@ def full_path(location: str | os.PathLike[str]) -> str:
 
 
 def file(location: str | os.PathLike[str], name: str | None = None, copy: bool = False) -> FileArray:
-    """An array in a .npy file, an HDF5 file or a Zarr store. `name` is the dataset. Only its shape and dtype are read.
+    """An array in a .npy, HDF5 or safetensors file, or a Zarr store, by its `name`. Only its shape and dtype are read.
 
     As an input, the workers read it themselves. With `copy`, the cluster keeps its values, so the file needn't last.
     """

@@ -21,3 +21,23 @@ Which row fails first depends on which rows go together. So that number is an at
 ## Speed
 
 On 3 busy cores `ignition` takes 0.21 s, against Numba's 0.075. Storing and fetching the result are 0.06 s of that, and the table's bisection is the largest step.
+
+## Large rows
+
+An LDPC decoder maps a loop over frames of 2,304 bits, and was 3.7 times slower than scalar C++. Its profile blamed `min` and `argmin` over six elements, and I expected a missing rule for short axes.
+But those are unrolled already, in tapes, and a map's body had no tape: each of its operations was a kernel that passed over its arrays.
+
+Now the straight parts of a body become tapes, if their operations have 128 elements on average (`tape/map_bodies.cpp`). One row goes through the whole tape.
+If anything fails, the plain kernels run that part again, so the same row fails first. The reference still runs only those.
+
+| Option | Microseconds for an iteration of a frame, on a busy core | Verdict |
+| --- | --- | --- |
+| A kernel for each operation | 170 | |
+| Scalar C++; with 16 frames in a vector | 39; 9 | |
+| **Tapes,** timed on one frame outside a map | 30 | Kept |
+| Also [permutations for spaced floats among 64-bit lanes](alternatives/spaced-floats-in-wide-lanes.patch) | 30 to 37 | No gain |
+| Rows side by side in the last axis, unfused | About 57, by its bytes | Not built |
+
+Lookups take 11 of the 30, and generated loops 18. `argmin` and sums of booleans are `int64`, so those loops have 8 lanes.
+
+**Next.** Three times scalar C++ needs both fusion and frames side by side, so that a lookup moves a whole vector: `vmap` over 16 rows within the map, with that axis last.

@@ -1,8 +1,12 @@
 // `map`. Some calls of the body, its lanes, go through each operation together. A lane leaves a loop as soon as its
 // own condition fails, and enters only its own arm of a branch: the others then close ranks. See journal/maps.md.
+#include "kernels/row_map.h"
+
 #include <cstring>
 #include <functional>
+#include <map>
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "graph/map_form.h"
@@ -12,6 +16,10 @@
 
 namespace loomsplit::kernels {
 namespace {
+
+/// With fewer elements in each operation, it is better to take all lanes through one than one lane through all.
+constexpr int64_t kFewestElementsToFuse = 128;
+constexpr size_t kLongestPassage = 1000;
 
 using Lane = int32_t;
 using Lanes = std::span<const Lane>;
@@ -107,9 +115,10 @@ std::optional<Signature> widened(Signature wide, const std::vector<Place>& opera
 
 class Program {
  public:
-  Program(const Signature& signature, Isa isa) : isa_(isa) {
+  Program(const Signature& signature, Isa isa, const Fuser* fuse = nullptr) : isa_(isa), fuse_(fuse) {
     const MapForm form(signature.attrs);
     body_ = form.body(), lanes_ = form.lanes, rows_ = signature.result.shape[0];
+    if (fuse != nullptr) count_reads();
     places_.resize(body_.nodes.size());
     for (int k = 0; const auto& [name, node] : body_.inputs) {
       const bool is_mapped = std::cmp_less(k, form.mapped);
@@ -149,10 +158,17 @@ class Program {
   Place room_for(NodeId value) { return allocate(body_[value].type.bytes()); }
 
   Steps compile(RegionId region) {
-    Steps steps;
+    Steps steps, pending;
+    std::vector<NodeId> passage;
+    const auto end_passage = [&] {
+      if (Step fused = fuse(passage, pending)) pending = {{std::move(fused)}};
+      steps.insert(steps.end(), pending.begin(), pending.end());
+      pending.clear(), passage.clear();
+    };
     const std::span<const NodeId> nodes = body_.regions[region].nodes;
     for (size_t i = 0; i < nodes.size(); ++i) {
       const Node& node = body_[nodes[i]];
+      if (node.op == Op::loop || node.op == Op::branch || node.op == Op::shard) end_passage();
       if (node.op == Op::constant) {
         const ByteView data = body_.constants[array_of(node)].bytes();
         char* aligned = reinterpret_cast<char*>(constants_.emplace_back(data.size() / 8 + 1).data());
@@ -160,15 +176,80 @@ class Program {
         places_[nodes[i]] = {.constant = aligned, .bytes = node.type.bytes(), .is_shared = true};
       } else if (node.op == Op::reshape || node.op == Op::shard) {
         places_[nodes[i]] = at(node.operands[0]);
+        if (std::ranges::count(passage, node.operands[0]) > 0) passage.push_back(nodes[i]);
       } else if (node.op == Op::loop) {
         steps.push_back(compile_loop(node, nodes.subspan(i + 1)));
       } else if (node.op == Op::branch) {
         for (const bool side : {true, false}) steps.push_back(compile_arm(node, side, nodes.subspan(i + 1)));
       } else if (has_kernel(node.op)) {
-        steps.push_back(compile_operation(nodes[i]));
+        Step step = compile_operation(nodes[i]);
+        const bool stands_alone = fuse_ == nullptr || node.op == Op::map || at(nodes[i]).is_shared;
+        if (stands_alone || passage.size() >= kLongestPassage) end_passage();
+        (stands_alone ? steps : pending).push_back(std::move(step));
+        if (!stands_alone) passage.push_back(nodes[i]);
       }
     }
+    end_passage();
     return steps;
+  }
+
+  void count_reads() {
+    reads_.resize(body_.nodes.size());
+    for (const Region& region : body_.regions) {
+      for (const NodeId result : region.results) ++reads_[result];
+      for (const NodeId id : region.nodes) {
+        for (const NodeId operand : body_[id].operands) ++reads_[operand];
+      }
+    }
+    ++reads_[body_.outputs[0].node];
+  }
+
+  /// A reshape lies in its operand's place, so it is that which has to be written.
+  Passage passage_of(std::span<const NodeId> ops) const {
+    Passage passage;
+    std::map<NodeId, uint32_t> own_reads;
+    std::set<NodeId> inputs, outputs, needed;
+    for (const NodeId id : ops) own_reads[id] = 0;
+    for (const NodeId id : ops) {
+      for (const NodeId operand : body_[id].operands) {
+        own_reads.contains(operand) ? void(++own_reads[operand]) : void(inputs.insert(operand));
+      }
+    }
+    for (const NodeId id : ops | std::views::reverse) {
+      const bool is_reshape = body_[id].op == Op::reshape;
+      if (own_reads[id] < reads_[id] || reads_[id] == 0) outputs.insert(id);
+      if (is_reshape && outputs.erase(id) > 0) outputs.insert(body_[id].operands[0]);
+      if (is_reshape && !needed.contains(id)) continue;
+      needed.insert(body_[id].operands.begin(), body_[id].operands.end());
+      passage.ops.push_back(id);
+    }
+    std::ranges::reverse(passage.ops);
+    passage.inputs.assign(inputs.begin(), inputs.end());
+    passage.outputs.assign(outputs.begin(), outputs.end());
+    return passage;
+  }
+
+  /// Null if that wouldn't pay. After a failure the `plain` steps tell which lane and operation come first.
+  Step fuse(std::span<const NodeId> ops, const Steps& plain) {
+    int64_t elements = 0;
+    for (const NodeId id : ops) elements += body_[id].type.elements();
+    if (plain.size() < 2 || elements < kFewestElementsToFuse * std::ssize(ops)) return nullptr;
+    const Passage passage = passage_of(ops);
+    const FusedPassage fused = (*fuse_)(body_, passage);
+    spare_bytes_ = std::max(spare_bytes_, fused.workspace_bytes);
+    std::vector<Place> places;
+    for (const auto* values : {&passage.inputs, &passage.outputs}) {
+      for (const NodeId value : *values) places.push_back(at(value));
+    }
+    const Place list = allocate(std::ssize(places) * int64_t{sizeof(char*)}, true);
+    return [=](const Memory& memory, int64_t lanes) {
+      char** buffers = memory.write<char*>(list);
+      for (int64_t lane = 0; lane < lanes; ++lane) {
+        for (size_t k = 0; const Place& place : places)
+          buffers[k++] = const_cast<char*>(memory.read(place)) + lane * place.stride();
+        if (!fused.run(buffers, memory.spare)) return plain(memory, lanes);
+      }
+    };
   }
 
   Step compile_operation(NodeId id) {
@@ -343,7 +424,9 @@ class Program {
   }
 
   Isa isa_;
+  const Fuser* fuse_;  ///< Only while it is being made.
   Graph body_;
+  std::vector<uint32_t> reads_;  ///< By node.
   int64_t lanes_ = 1, rows_ = 0, used_bytes_ = 0;
   size_t spare_bytes_ = 0;
   std::vector<std::optional<Place>> places_;  ///< By node.
@@ -353,14 +436,24 @@ class Program {
   Steps steps_;
 };
 
+KernelPtr kernel_of(std::unique_ptr<Program> program) {
+  return kernel_from([program = std::move(program)](void* result, Operands in, void* workspace) {
+    program->run(bytes(result), in, bytes(workspace));
+  });
+}
+
 }  // namespace
 
 size_t row_map_workspace(const Signature& signature) { return Program(signature, Isa::baseline).workspace_bytes(); }
+size_t row_map_workspace(const Signature& signature, Fuser fuse) {
+  return Program(signature, Isa::baseline, &fuse).workspace_bytes();
+}
 
 KernelPtr make_row_map(const Signature& signature, Isa isa) {
-  return kernel_from([program = std::make_unique<Program>(signature, isa)](void* result, Operands in, void* workspace) {
-    program->run(bytes(result), in, bytes(workspace));
-  });
+  return kernel_of(std::make_unique<Program>(signature, isa));
+}
+KernelPtr make_row_map(const Signature& signature, Isa isa, Fuser fuse) {
+  return kernel_of(std::make_unique<Program>(signature, isa, &fuse));
 }
 
 }  // namespace loomsplit::kernels

@@ -12,6 +12,7 @@
 #include "tape/interpreter.h"
 #include "tape/lines.h"
 #include "tape/loop_writer.h"
+#include "tape/map_bodies.h"
 #include "tape/pipeline_finder.h"
 #include "tape/pipeline_program.h"
 #include "tape/shifts.h"
@@ -450,8 +451,7 @@ uint64_t workspace_bytes(const Tape& tape, const Statement& statement) {
   if (statement.kind == Statement::Kind::strips) return tape.inner[statement.target].scratch_bytes;
   if (statement.kind == Statement::Kind::pipeline)
     return PipelineProgram::workspace_bytes(tape.pipelines[statement.target]);
-  const KernelCall& call = tape.calls[statement.target];
-  return kernels::workspace_bytes(call.share ? call.share->whole : call.signature);
+  return workspace_for(tape.calls[statement.target]);
 }
 
 void reserve_workspace(Tape& tape) {

@@ -4,6 +4,7 @@
 #include <exception>
 
 #include "base/error.h"
+#include "tape/map_bodies.h"
 #include "tape/stopwatch.h"
 #include "tape/team_program.h"
 
@@ -14,8 +15,7 @@ Program::Program(const Tape& tape, const Engine& engine)
       turns_(plan_turns(tape, engine.turn_bytes)),
       code_(tape, engine.generates_code ? engine.isa : kernels::Isa::baseline, engine.cache_bytes) {
   kernels_.reserve(tape.calls.size());
-  for (const KernelCall& call : tape.calls)
-    kernels_.push_back(call.share ? make_kernel(*call.share, engine.isa) : make_kernel(call.signature, engine.isa));
+  for (const KernelCall& call : tape.calls) kernels_.push_back(kernel_for(call, engine));
   for (const Tape& inner : tape.inner) inner_.emplace_back(inner, engine.alone());
   for (const Pipeline& pipeline : tape.pipelines)
     pipelines_.emplace_back(pipeline, engine.isa, engine.generates_code, engine.cache_bytes);

@@ -77,6 +77,18 @@ A plan of one rank skips weighing devices, placing, shaping crossings and halos,
 
 No step stands out, and each walks 102,645 nodes a few times. Halving it needs a graph that is rolled up before it is saved ([set-up.md](set-up.md)).
 
+## Wide rows, and layers
+
+A GNN on 10 million edges, with 64 features, took 24 s as three workers and 6.9 s as a team, on a busy machine. The predictions for an iteration were 0.39 and 0.31 s, and the doubt of unseen patterns chose the workers. Batched decoding lost by the ordinary doubt.
+
+| Change | Why |
+| --- | --- |
+| What a packet within a machine has beyond 2 MiB costs 0.5 ns more a byte, at each end | Neither the ring nor a cache holds it. That figure is from the GNN's difference on four cores. |
+| A sparse product whose rows fill a cache line has only the ordinary doubt | `pagerank`'s team lost by fetching a line for each element. With whole lines a member fetches no more than a worker is sent. |
+| The share of the work that multiplies by weights isn't doubted | Each member reads the same columns every time. |
+
+The GNN and decoding at batch 16 now get a team. Batch 1 keeps its separate workers, which were quicker. By `explain` on 4 and on 32 cores, none of 39 other benchmarks changes its choice or its prediction.
+
 ## Patterns that the run computes
 
 Graphs with algebraic multigrid keep their teams: see [multigrid.md](multigrid.md#a-team-or-separate-workers).

@@ -31,6 +31,8 @@ constexpr double kSwitchingWorkers = 1500;
 constexpr double kYieldedToTheNetwork = 0.08;
 /// Copying and encrypting, at each end of a link between machines.
 constexpr double kSocketByte = 0.4;
+/// What of a packet neither a ring nor a core's cache holds goes through memory twice at each end, which take turns.
+constexpr double kCachedPacketBytes = 2 << 20, kUncachedByte = 0.5;
 
 /// The share of a working set that a cache doesn't hold.
 double missed(double working_set, double cache) { return working_set > cache ? 1 - cache / working_set : 0; }
@@ -101,7 +103,8 @@ Hardware::Passage Hardware::passage(Rank from, Rank to, double bytes) const {
   const bool remote = target_.machines[from] != target_.machines[to];
   const LinkCost& link = remote ? target_.between_machines : target_.within_machine;
   const bool yields = remote && target_.speed_of(target_.machines[to]).cores == 1;
-  const double handling = kHandlingAPacket + (yields ? kYieldedToTheNetwork * 1000 * link.latency_us : 0);
+  const double handling = kHandlingAPacket + (yields ? kYieldedToTheNetwork * 1000 * link.latency_us : 0) +
+                          (remote ? 0 : kUncachedByte * std::max(0.0, bytes - kCachedPacketBytes));
   return {.at_each_end = handling + (1000 * link.message_us + bytes * (remote ? 2 * kSocketByte : link.byte_ns)) / 2,
           .at_port = remote ? (bytes + kPacketAsBytes) * far_byte_ : 0,
           .latency = 1000 * link.latency_us * (remote ? spread_ : 1) + (crowded_[to] ? kSwitchingWorkers : 0)};

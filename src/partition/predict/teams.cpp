@@ -6,6 +6,8 @@
 #include "partition/candidates.h"
 #include "partition/common/cost.h"
 #include "partition/common/scales.h"
+#include "partition/common/structure.h"
+#include "partition/common/trips.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -35,15 +37,37 @@ double seconds_to_compile(const Graph& graph, const Target& workers) {
 /// No plan knows the pattern of such a matrix, so each rank gets its own copy of all that it is multiplied by.
 bool computes_patterns(const Graph& graph) { return std::ranges::any_of(graph.nodes, has_slots, &Node::op); }
 
-double doubt_of_one_team(const Graph& graph) {
+/// Where each entry names whole lines, a member fetches no more than a separate worker would be sent.
+bool gathers_parts_of_lines(const Node& node) {
+  constexpr int64_t kLineBytes = 64;
+  const bool is_wide =
+      node.op == Op::spmv && node.type.shape.size() == 2 && node.type.shape[1] * size_of(node.type.dtype) >= kLineBytes;
+  return (node.op == Op::spmv || node.op == Op::spmv_transposed) && !is_wide;
+}
+
+/// Of the work. Each member reads the same columns of such weights every time, so few rows change cores.
+double share_of_layers(const Graph& graph) {
+  const Repeats repeats(graph);
+  double all = 0, layers = 0;
+  for_each_node(graph, [&](NodeId id) {
+    const Node& node = graph[id];
+    all += repeats.work(id);
+    if (node.op != Op::matmul && node.op != Op::lean_matmul) return;
+    const Node &rows = graph[node.operands[0]], &weights = graph[node.operands[1]];
+    if (is_ambient(weights) && weights.type.elements() >= rows.type.elements()) layers += repeats.work(id);
+  });
+  return layers / std::max(all, 1.0);
+}
+
+double doubt_of_one_team(const Graph& graph, const plan::Plan& plan) {
   if (computes_patterns(graph)) return 0;
-  const auto is_sparse = [](const Node& node) { return node.op == Op::spmv || node.op == Op::spmv_transposed; };
-  return std::ranges::any_of(graph.nodes, is_sparse) ? kDoubtOfUnseenPatterns : kDoubtADoubling;
+  if (std::ranges::any_of(graph.nodes, gathers_parts_of_lines)) return kDoubtOfUnseenPatterns;
+  return kDoubtADoubling * (1 - share_of_layers(plan.graph));
 }
 
 /// Tiles' rows lose nothing by changing cores, but their patterns are as unseen.
-double doubted_seconds(const Graph& graph, const Prediction& time) {
-  const double doubt = time.ranks == 1 ? doubt_of_one_team(graph) : kDoubtADoubling;
+double doubted_seconds(const Graph& graph, const plan::Plan& plan, const Prediction& time) {
+  const double doubt = time.ranks == 1 ? doubt_of_one_team(graph, plan) : kDoubtADoubling;
   const double doubted = time.busiest * doubt - time.in_tiles * std::min(doubt, kDoubtADoubling);
   return time.executing - kSavedByTiles * time.in_tiles +
          doubted * std::log2(std::max(1.0, 1.0 * time.workers / time.ranks));
@@ -95,14 +119,14 @@ plan::Plan with_best_teams(const Graph& graph, const Target& workers, absl::Func
   const uint32_t team = is_cheap ? 1 : second_team(workers, first, time);
   if (team == first.largest_team()) return first;
   plan::Plan second = separate.valid() ? separate.get() : compile(team);
-  const auto merit = [&](const Prediction& one) {
+  const auto merit = [&](const plan::Plan& plan, const Prediction& one) {
     const uint32_t used = workers.use_every_worker && are_few(workers) ? one.workers : 0;
     // If neither fits, the refusal should name the least memory that would do.
     const uint64_t lacking = one.memory_bytes - std::min(one.memory_bytes, workers.memory_bytes);
-    return std::tuple(-static_cast<double>(lacking), used, -doubted_seconds(graph, one));
+    return std::tuple(-static_cast<double>(lacking), used, -doubted_seconds(graph, plan, one));
   };
   Prediction other = predict(second, unasked);
-  if (!(merit(other) < merit(time))) {
+  if (!(merit(second, other) < merit(first, time))) {
     std::swap(first, second);
     other = time;
   }

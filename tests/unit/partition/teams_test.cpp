@@ -63,6 +63,19 @@ TEST(Teams, AreChosenOnOneMachineOnlyIfTheyGain) {
   EXPECT_THAT(teams_of(partition(sums, target)), ElementsAre(1, 1, 1, 1));
 }
 
+TEST(Teams, ShareWideRowsThatWorkersWouldGather) {
+  constexpr int64_t kRows = 1 << 20, kEntries = 10 * kRows;
+  GraphBuilder b;
+  const NodeId starts = b.input("starts", {DType::int32, {kRows + 1}}),
+               columns = b.input("columns", {DType::int32, {kEntries}});
+  const NodeId data = b.input("data", {DType::float32, {kEntries}});
+  const Values state = b.begin_loop({b.input("x", {DType::float32, {kRows, 64}}), b.scalar(int64_t{0})});
+  b.begin_body(b.op(Op::less, {state[1], b.scalar(int64_t{30})}));
+  const NodeId mixed = b.op(Op::spmv, {starts, columns, data, state[0]});
+  b.output("x", b.end_loop({b.op(Op::tanh, {mixed}), b.op(Op::add, {state[1], b.scalar(int64_t{1})})})[0]);
+  EXPECT_THAT(teams_of(partition(prune(b.finish()), left_to_choose(4))), ElementsAre(4));
+}
+
 TEST(Teams, AreNotChosenWhereOneMemberWouldWorkAlone) {
   const Target wide{.machines = {0, 0, 1, 1}, .few_workers = 2, .team = std::nullopt};
   EXPECT_THAT(teams_of(partition(repeating(Op::neg, 1 << 24), wide)), ElementsAre(2, 2));

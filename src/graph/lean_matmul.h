@@ -1,4 +1,4 @@
-// A product of floats that reads less than `matmul` would, and gives its bits. Only the compiler makes it.
+// A product that reads less than `matmul` would, and gives its bits. Only the compiler makes it.
 #pragma once
 
 #include <algorithm>
@@ -32,6 +32,13 @@ struct LeanProduct {
   Attrs attrs() const {
     return {is_partial, has_runs, is_transposed, filling, least_rows, rows_past_counter, is_second_transposed};
   }
+
+  /// Without a filling operand, a third holds a factor for each column of the second, which is a transposed `int8`.
+  /// That stands for its cast, multiplied by those.
+  bool is_scaled(size_t operands) const { return operands == 3 && filling == neither; }
+
+  /// Both operands may be `int8`, if only the second is transposed. They stand for their casts to `int32`.
+  static bool are_bytes(DType first, DType second) { return first == DType::int8 && second == DType::int8; }
 
   /// One operand, but not a column, may have such a dtype. It then stands for its cast to the other's.
   static bool can_widen(DType dtype) {

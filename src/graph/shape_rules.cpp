@@ -269,8 +269,10 @@ Type partial_matmul(Types operands, const Attrs& attrs) {
 Type lean_matmul(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, LeanProduct().attrs().size());
   const LeanProduct form = LeanProduct::from(attrs);
-  require(operands.size() == (form.filling == LeanProduct::neither ? 2 : 3), "only a filling operand has a counter");
+  const bool has_third = form.filling != LeanProduct::neither || form.is_scaled(operands.size());
+  require(operands.size() == (has_third ? 3 : 2), "only a filling operand has a counter");
   std::array wide = {*operands[0], *operands[1]};
+  if (LeanProduct::are_bytes(wide[0].dtype, wide[1].dtype)) wide[0].dtype = DType::int32;
   for (const int k : {0, 1}) {
     Shape& shape = wide[k].shape;
     if ((k == 0 ? form.is_transposed : form.is_second_transposed) && shape.size() > 1)

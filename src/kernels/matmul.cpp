@@ -19,7 +19,7 @@ LeanProduct form_of(const Signature& signature) {
 }
 
 /// In a strip, an operand may have more columns than are read: see `tape::RowCut::wide_operand`.
-Product product_of(const Signature& signature) {
+ScaledProduct product_of(const Signature& signature) {
   const Shape &a = signature.operands[0].shape, &b = signature.operands[1].shape, &result = signature.result.shape;
   const LeanProduct form = form_of(signature);
   const int64_t k = form.is_second_transposed ? b.back() : b[b.size() - 2];
@@ -34,7 +34,7 @@ Product product_of(const Signature& signature) {
                   .out_stride = n};
   if (form.is_transposed) product.m = a.back(), std::swap(product.a_stride, product.a_step);
   if (form.is_second_transposed) std::swap(product.b_stride, product.b_step);
-  return product;
+  return {product};
 }
 
 /// Multiplies two matrices, or their first rows and columns. A product with leaves is done for one block of the result
@@ -44,7 +44,11 @@ class Multiplier {
   Multiplier(const Signature& signature, const Loops& loops) {
     const LeanProduct form = form_of(signature);
     const DType a = signature.operands[0].dtype, b = signature.operands[1].dtype, dtype = is_for_storage(a) ? b : a;
-    const Product whole = product_of(signature);
+    const ScaledProduct whole = product_of(signature);
+    if (LeanProduct::are_bytes(a, b)) {
+      multiply_ = loops.matmul(dtype, dtype, false);
+      return;
+    }
     item_ = size_of(dtype);
     a_item_ = size_of(a), b_item_ = size_of(b);
     multiply_ = loops.matmul(dtype, form.has_runs ? a : b, form.has_runs);
@@ -80,14 +84,15 @@ class Multiplier {
     return loop_workspace_ + rows_ * columns_ * ((bin_ != nullptr ? sizeof(Accumulator) : 0) + leaves_ * item_);
   }
 
-  void operator()(char* out, const char* a, const char* b, const Product& whole, char* workspace) const {
+  void operator()(char* out, const char* a, const char* b, const ScaledProduct& whole, char* workspace) const {
     if (leaves_ == 0) return multiply(out, a, b, whole, workspace);
     const int64_t out_item = total_ != nullptr || round_ != nullptr ? item_ : int64_t{sizeof(Accumulator)};
     for (int64_t j = 0; j < whole.n; j += columns_) {
       for (int64_t i = 0; i < whole.m; i += rows_) {
-        Product block = whole;
+        ScaledProduct block = whole;
         block.m = std::min(rows_, whole.m - i);
         block.n = std::min(columns_, whole.n - j);
+        if (whole.scales != nullptr) block.scales = bytes(whole.scales) + j * item_;
         sum_block(out + (i * whole.out_stride + j) * out_item, whole.out_stride * out_item,
                   a + i * whole.a_stride * a_item_, b + j * whole.b_step * b_item_, block, workspace);
       }
@@ -101,11 +106,11 @@ class Multiplier {
   static constexpr int64_t kSumsToTotal = 16 * kMostBlockRows * kBlockColumns;
 
   /// The loop for several columns reads single elements of `a`, so a narrow one is widened first, a block at a time.
-  void multiply(char* out, const char* a, const char* b, const Product& whole, char* workspace) const {
+  void multiply(char* out, const char* a, const char* b, const ScaledProduct& whole, char* workspace) const {
     if (widen_ == nullptr) return multiply_(out, a, b, whole, workspace);
     char* wide = workspace + widened_at_;
     for (int64_t i = 0; i < whole.m; i += most_rows_) {
-      Product block = whole;
+      ScaledProduct block = whole;
       block.m = std::min(most_rows_, whole.m - i);
       const int64_t run = whole.a_step == 1 ? block.k : block.m;
       const int64_t stride = std::exchange(whole.a_step == 1 ? block.a_stride : block.a_step, run);
@@ -115,7 +120,8 @@ class Multiplier {
     }
   }
 
-  void sum_block(char* out, int64_t out_stride, const char* a, const char* b, Product block, char* workspace) const {
+  void sum_block(char* out, int64_t out_stride, const char* a, const char* b, ScaledProduct block,
+                 char* workspace) const {
     const int64_t elements = block.m * block.n, depth = block.k;
     auto* sums = reinterpret_cast<Accumulator*>(workspace + loop_workspace_);
     char* leaf_sums = bytes(std::fill_n(sums, bin_ != nullptr ? elements : 0, Accumulator{}));
@@ -140,7 +146,7 @@ class Multiplier {
     }
   }
 
-  int64_t item_, a_item_, b_item_, most_rows_, loop_workspace_, widened_at_ = 0;
+  int64_t item_ = 1, a_item_ = 1, b_item_ = 1, most_rows_ = 0, loop_workspace_ = 0, widened_at_ = 0;
   MatmulLoop multiply_;
   MapLoop widen_ = nullptr;
   int64_t rows_ = 0, columns_ = 0, leaves_ = 0;
@@ -164,7 +170,7 @@ Signature with_fewest_products(Signature signature) {
 
 /// A portion is some rows or some columns of each result, whichever are more.
 KernelPtr for_each_pair(const Signature& signature, const Multiplier& multiply, Portion portion) {
-  Product product = product_of(signature);
+  ScaledProduct product = product_of(signature);
   const int64_t a_item = size_of(signature.operands[0].dtype), b_item = size_of(signature.operands[1].dtype);
   const int64_t item = form_of(signature).is_partial ? int64_t{sizeof(Accumulator)} : size_of(signature.result.dtype);
   const auto batch_of = [](std::span<const int64_t> shape) { return shape.first(shape.size() - 2); };
@@ -181,10 +187,14 @@ KernelPtr for_each_pair(const Signature& signature, const Multiplier& multiply, 
   const std::array<int64_t, 3> start = {first * item * (by_rows ? product.out_stride : 1),
                                         by_rows ? first * product.a_stride * a_item : 0,
                                         by_rows ? 0 : first * product.b_step * b_item};
+  const bool is_scaled = form_of(signature).is_scaled(signature.operands.size());
+  const int64_t first_scale = by_rows ? 0 : first * a_item;
   return kernel_from([=](void* result, Operands in, void* workspace) {
+    ScaledProduct own = product;
+    if (is_scaled) own.scales = bytes(in[2]) + first_scale;
     walk.for_each([&](const auto& at) {
-      multiply(bytes(result) + start[0] + at[0], bytes(in[0]) + start[1] + at[1], bytes(in[1]) + start[2] + at[2],
-               product, bytes(workspace));
+      multiply(bytes(result) + start[0] + at[0], bytes(in[0]) + start[1] + at[1], bytes(in[1]) + start[2] + at[2], own,
+               bytes(workspace));
     });
   });
 }
@@ -194,7 +204,7 @@ KernelPtr for_each_pair(const Signature& signature, const Multiplier& multiply, 
 template <class T>
 KernelPtr skipping_zeros(const Signature& signature, const Multiplier& multiply, ReduceLoop sum) {
   const LeanProduct form = form_of(signature);
-  const Product whole = product_of(signature);
+  const ScaledProduct whole = product_of(signature);
   const bool skips_results = form.filling == LeanProduct::first && !form.is_transposed;
   const size_t other = 1 - form.filling;
   return kernel_from(
@@ -202,7 +212,7 @@ KernelPtr skipping_zeros(const Signature& signature, const Multiplier& multiply,
        is_wide = signature.operands[2].dtype == DType::int64](void* result, Operands in, void* workspace) {
         T total;
         sum(&total, in[other], 1, others);
-        Product part = whole;
+        ScaledProduct part = whole;
         if (total - total == 0) {
           const int64_t counter = is_wide ? *static_cast<const int64_t*>(in[2]) : *static_cast<const int32_t*>(in[2]);
           int64_t& rows = skips_results ? part.m : part.k;
@@ -220,7 +230,7 @@ size_t matmul_workspace(const Signature& signature) {
 }
 
 bool can_share_product(const Signature& signature) {
-  const Product product = product_of(with_fewest_products(signature));
+  const ScaledProduct product = product_of(with_fewest_products(signature));
   const int64_t lines = std::max(product.m, product.n);
   // A far longer inner axis is better shared in strips, if the result has a short side.
   return form_of(signature).filling == LeanProduct::neither && lines >= kFewestLinesToShare && product.k > 0 &&

@@ -6,7 +6,21 @@
 #include "kernels/scalar.h"
 
 namespace loomsplit::kernels {
+
+/// What the loops for floats and an `int8` second operand are given.
+struct ScaledProduct : Product {
+  const void* scales = nullptr;  ///< If not null, each column of `b` is widened and multiplied by its own first.
+};
+
 namespace {
+
+template <class T, class Stored>
+constexpr bool kMayBeScaled = Float<T>&& std::is_same_v<Stored, int8_t>;
+
+template <class T, class Stored>
+const T* scales_of(const Product& product) {
+  return kMayBeScaled<T, Stored> ? static_cast<const T*>(static_cast<const ScaledProduct&>(product).scales) : nullptr;
+}
 
 /// The widest panel of `b`, of any instruction set.
 inline constexpr int64_t kPanelBytes = 256;

@@ -123,6 +123,34 @@ def test_narrow_weights_are_never_stored_wide(cluster, tmp_path, dtype, shape):
         assert digest(cluster.submit(graph, inputs, workers=workers).result(120)) == digest(ls.run_local(graph, inputs))
 
 
+def rounded(x):
+    return ls.round(ls.sin(x) * 127).astype("i1").astype("i4")
+
+
+QUANTISED_LAYERS = {
+    "scaled rows": lambda x, q, scale: x @ (q.astype("f4") * scale[:, None]).T,
+    "scaled columns": lambda x, q, scale: x @ (scale * q.T.astype("f4")),
+    "bytes": lambda x, q, scale: (rounded(x) @ q.astype("i4").T).astype("f4") * scale,
+    "bytes, not transposed": lambda x, q, scale: (rounded(x) @ q.astype("i4")).astype("f4") * scale,
+}
+
+
+@pytest.mark.parametrize("name", QUANTISED_LAYERS)
+@pytest.mark.parametrize("rows", [(4, 1), (70,)])
+def test_quantised_weights_are_never_stored_wide(cluster, tmp_path, name, rows):
+    def layers(x, q, scale):
+        return {"x": ls.fori_loop(0, 2, lambda _, x: QUANTISED_LAYERS[name](x, q, scale), x)}
+
+    rng = np.random.default_rng(0)
+    inputs = {"x": rng.random((*rows, 2100), "f4"), "q": rng.integers(-128, 128, (2100, 2100), "i1")}
+    inputs["scale"] = rng.random(2100, "f4") / 100
+    graph = ls.trace(layers, **inputs)
+    for workers in (1, 3):
+        plan = explanation(graph, inputs, workers, tmp_path, "--after", "choose_kernels")
+        assert not re.search(r"(float|int)32\[\d{3,},\d{3,}\]", plan)
+        assert digest(cluster.submit(graph, inputs, workers=workers).result(120)) == digest(ls.run_local(graph, inputs))
+
+
 def test_a_team_shares_products_by_rows_and_by_columns():
     def products(x, w):
         wide = w.astype("float32")

@@ -14,6 +14,7 @@ from .elementwise import scaled
 from .rules import Result, cast, computed_in, expect_no_doubt, result_of, rule, with_an_axis
 
 rule("mm", "bmm", "matmul")(lambda _, a, b: a @ b)
+rule("_int_mm")(lambda out, a, b: cast(a, out.dtype) @ cast(b, out.dtype))
 rule("rms_norm")(lambda out, *arguments: cast(ls.nn.rms_norm(*arguments), out.dtype))
 rule("native_dropout")(lambda _, x, *__: [x, ls.ones(x.shape, bool)])
 

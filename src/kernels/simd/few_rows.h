@@ -2,7 +2,7 @@
 // and used at once, so that memory is read all the time. See journal/decoders.md.
 #pragma once
 
-#include "kernels/loops.h"
+#include "kernels/product_blocks.h"
 #include "kernels/simd/multiply_add.h"
 #include "kernels/simd/panels.h"
 
@@ -20,30 +20,27 @@ template <class Stored>
 
 /// One vector of each of the result's rows. If there are fewer than `kRows`, the last is repeated.
 /// It fetches the `next` rows of `b` side by side, since memory gives more to many streams than to one.
-template <int kRows, class Stored>
+template <int kRows, bool kIsScaled, class Stored>
 [[gnu::flatten]] void multiply_squares(float* out, const float* a, const Rows<Stored> b, const Product& product,
-                                       const Stored* next) {
-  constexpr int kSide = kWidth<float>, kTerms = std::is_same_v<Stored, BFloat16> ? 2 : 1;
+                                       const Stored* next, const float* factors) {
+  constexpr int kSide = kWidth<float>, kTerms = kTermsOfAWord<Stored>;
   const float* rows[kRows];
   for (int r = 0; r < kRows; ++r) rows[r] = a + lesser(int64_t{r}, product.m - 1) * product.a_stride;
+  const Vector<float> scales = kIsScaled ? load_until(factors, 0, b.count, 0.0F) : Vector<float>{};
   Vector<float> sums[kRows] = {};
   const auto add = [&](int64_t at, Vector<float> column) {
+    if constexpr (kIsScaled) column *= scales;
 #pragma GCC unroll 8
     for (int r = 0; r < kRows; ++r) sums[r] = multiply_add<float>(splat(rows[r][at]), column, sums[r]);
   };
   int64_t j = 0;
   for (; b.count == kSide && j + kTerms * kSide <= b.length; j += kTerms * kSide) {
-    const auto use = [&](int i, Vector<float> turned) {
-      __builtin_prefetch(next + i * b.stride + j, 0, 2);
-      if constexpr (kTerms == 1) return add(j + i, turned);
-      add(j + 2 * i, (Vector<float>)((Vector<uint32_t>)turned << 16));
-      add(j + 2 * i + 1, (Vector<float>)((Vector<uint32_t>)turned & 0xffff0000));
-    };
-    if constexpr (kTerms == 1) {
-      turn_square<float>([&](int i) { return load_as<float>(b.first + i * b.stride + j); }, use);
-    } else {
-      turn_square<float>([&](int i) { return (Vector<float>)load(&b.first[i * b.stride + j].bits); }, use);
-    }
+    turn_square<float>([&](int i) { return load_words(b.first + i * b.stride + j); },
+                       [&](int i, Vector<float> words) {
+                         __builtin_prefetch(next + i * b.stride + j, 0, 2);
+#pragma GCC unroll 4
+                         for (int t = 0; t < kTerms; ++t) add(j + kTerms * i + t, term_of<Stored>(words, t));
+                       });
   }
   for (; j < b.length; j += kSide) {
     alignas(kVectorBytes) float square[kSide * kSide];
@@ -67,8 +64,12 @@ void multiply_few_rows(float* out, const float* a, const Stored* b, const Produc
     const Rows<Stored> rows{b + first * product.b_step, lesser(kSide, product.n - first), product.k, product.b_step};
     // After a long product's leaf comes the next, and after a whole matrix mostly the next of a batch.
     const bool ends_a_leaf = first + kSide >= product.n && product.k < product.b_step;
-    multiply_squares<kRows>(out + first, a, rows, product,
-                            ends_a_leaf ? b + product.k : rows.first + kSide * rows.stride);
+    const Stored* next = ends_a_leaf ? b + product.k : rows.first + kSide * rows.stride;
+    if (const float* scales = scales_of<float, Stored>(product)) {
+      multiply_squares<kRows, kMayBeScaled<float, Stored>>(out + first, a, rows, product, next, scales + first);
+    } else {
+      multiply_squares<kRows, false>(out + first, a, rows, product, next, nullptr);
+    }
   }
 }
 

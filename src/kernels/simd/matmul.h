@@ -3,6 +3,7 @@
 #pragma once
 
 #include "kernels/product_blocks.h"
+#include "kernels/simd/byte_products.h"
 #include "kernels/simd/dots.h"
 #include "kernels/simd/few_rows.h"
 #include "kernels/simd/multiply_add.h"
@@ -254,6 +255,14 @@ class BlockProduct {
     copy(workspace_, kColumns, at.stored(), at.is_turned(), panel.ahead,
          product_.m <= kFewRows ? panel.ahead.bursts * 5 / 8 : 0);
     panel.b = workspace_, panel.b_stride = kColumns;
+    const T* scales = scales_of<T, Stored>(product_);
+    for (int64_t j = 0; scales != nullptr && j < panel.columns; j += kWidth<T>) {
+      const Vector<T> factors = load_until(scales + at.column, j, panel.columns, T{0});
+      for (int64_t row = 0; row < panel.depth; ++row) {
+        T* const part = workspace_ + row * kColumns + j;
+        store(part, load(part) * factors);
+      }
+    }
   }
 
   void write_block(T* out, int64_t top) const {
@@ -303,12 +312,16 @@ void matmul(void* result, const void* left, const void* right, const Product& pr
     if (product.m > 0 && product.m <= kMostRowsBySquares && product.a_step == 1 && product.b_step != 1)
       return multiply_few_rows(out, a, b, product);
   }
-  if (product.m == 1 && product.n >= 16 * kTileVectors * kWidth<T> && product.b_step == 1)
+  if (product.m == 1 && product.n >= 16 * kTileVectors * kWidth<T> && product.b_step == 1 &&
+      scales_of<T, Stored>(product) == nullptr)
     return combine_long_rows(out, a, b, product);
   BlockProduct<T, Stored>(a, b, product, static_cast<T*>(workspace)).write(out);
 }
 
 inline MatmulLoop find_matmul(DType dtype, DType stored, bool has_runs) {
+  // See `LeanProduct::are_bytes`.
+  if (dtype == DType::int8) return find_byte_product();
+  if (dtype == DType::int32 && stored == DType::int8) return matmul<uint32_t, int8_t>;
   return with_type(dtype, [&]<class T>() {
     const auto loop = [&]<class Stored>(Stored) -> MatmulLoop {
       return has_runs ? dots<Wrapping<T>, Stored> : matmul<Wrapping<T>, Stored>;

@@ -88,12 +88,33 @@ template <class T>
   for (int r = 0; r < kWidth<T>; ++r) write(r, square[r]);
 }
 
-/// Two squares for the price of one: neighbours in a row move together, as the halves of a float.
-inline void turn_pairs(float* to, int64_t to_stride, const BFloat16* from, int64_t stride) {
-  turn_square<float>([&](int r) { return (Vector<float>)load(&from[r * stride].bits); },
-                     [&](int r, Vector<float> pairs) {
-                       store(to + 2 * r * to_stride, (Vector<float>)((Vector<uint32_t>)pairs << 16));
-                       store(to + (2 * r + 1) * to_stride, (Vector<float>)((Vector<uint32_t>)pairs & 0xffff0000));
+/// Several squares for the price of one: neighbours in a row move together, as the parts of a float's word.
+template <class Stored>
+constexpr int kTermsOfAWord = std::is_same_v<Stored, BFloat16> || std::is_same_v<Stored, int8_t> ? 4 / sizeof(Stored)
+                                                                                                 : 1;
+
+template <class Stored>
+[[gnu::always_inline]] inline Vector<float> load_words(const Stored* from) {
+  if constexpr (kTermsOfAWord<Stored> == 1) return load_as<float>(from);
+  return (Vector<float>)load(reinterpret_cast<const uint8_t*>(from));
+}
+
+template <class Stored>
+[[gnu::always_inline]] inline Vector<float> term_of(Vector<float> words, int term) {
+  const auto bits = (Vector<uint32_t>)words;
+  if constexpr (kTermsOfAWord<Stored> == 1) return words;
+  if constexpr (kTermsOfAWord<Stored> == 2) return (Vector<float>)(term == 0 ? bits << 16 : bits & 0xffff0000);
+  return __builtin_convertvector((Vector<int32_t>)(bits << (24 - 8 * term)) >> 24, Vector<float>);
+}
+
+template <class Stored>
+void turn_words(float* to, int64_t to_stride, const Stored* from, int64_t stride) {
+  constexpr int kTerms = kTermsOfAWord<Stored>;
+  turn_square<float>([&](int r) { return load_words(from + r * stride); },
+                     [&](int r, Vector<float> words) {
+#pragma GCC unroll 4
+                       for (int t = 0; t < kTerms; ++t)
+                         store(to + (kTerms * r + t) * to_stride, term_of<Stored>(words, t));
                      });
 }
 
@@ -108,9 +129,10 @@ template <class T, class Stored>
       for (due += fetches * kSide * kSide; due > 0; due -= elements) ahead.fetch(1);
       const Stored* corner = from.first + i * from.stride + j;
       const int64_t rows = from.count - i, columns = from.length - j;
-      if constexpr (std::is_same_v<T, float> && std::is_same_v<Stored, BFloat16>) {
-        if (rows >= kSide && j < from.length - from.length % (2 * kSide)) {
-          if (j % (2 * kSide) == 0) turn_pairs(to + j * to_stride + i, to_stride, corner, from.stride);
+      if constexpr (std::is_same_v<T, float> && kTermsOfAWord < Stored >> 1) {
+        constexpr int kRun = kTermsOfAWord<Stored> * kSide;
+        if (rows >= kSide && j < from.length - from.length % kRun) {
+          if (j % kRun == 0) turn_words(to + j * to_stride + i, to_stride, corner, from.stride);
           continue;
         }
       }

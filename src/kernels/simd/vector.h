@@ -116,6 +116,7 @@ template <class T, class Stored>
       if constexpr (std::is_same_v<Stored, BFloat16>) words[i] = from[i].bits;
       if constexpr (std::is_integral_v<Stored>) words[i] = from[i];
     }
+    if constexpr (std::is_integral_v<T>) return (Vector<T>)words;
     Floats floats = std::is_integral_v<Stored> ? __builtin_convertvector(words, Floats) : (Floats)(words << 16);
     if constexpr (std::is_same_v<Stored, Float16>) widen_halves<kWidth<T>>((float*)&floats, from);
     return __builtin_convertvector(floats, Vector<T>);

@@ -86,11 +86,13 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
       return kStartingACall + product(elements);
     case Op::partial_matmul:
       return kStartingACall + kStartingACall * elements / kAccumulatorWords + product(elements / kAccumulatorWords);
-    case Op::lean_matmul:
+    case Op::lean_matmul: {
+      const auto columns = static_cast<double>(result.shape.rbegin()[result.dtype == DType::int64 ? 1 : 0]);
+      const double width =
+          width_of(operand(0).dtype) / (operand(0).dtype == operand(1).dtype && result.dtype == DType::int32 ? 4 : 1);
       return kStartingACall +
-             width_of(operand(0).dtype) *
-                 (kMultiplyAdd * elements_of(0) * static_cast<double>(result.shape.rbegin()[!is_float(result.dtype)]) +
-                  kPackedElement * (elements_of(0) + elements_of(1)));
+             width * (kMultiplyAdd * elements_of(0) * columns + kPackedElement * (elements_of(0) + elements_of(1)));
+    }
     case Op::transpose:
       return kStartingACall + kTransposedElement * elements;
     case Op::partial_sum:

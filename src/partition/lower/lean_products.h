@@ -7,8 +7,8 @@
 
 namespace loomsplit::partition {
 
-/// Makes a `lean_matmul` of a product that can skip a large array's unfilled rows, or a copy that transposes or widens
-/// it.
+/// Makes a `lean_matmul` of a product that can skip a large array's unfilled rows, or a copy that transposes, widens
+/// or scales it.
 class LeanProducts {
  public:
   explicit LeanProducts(const Graph& graph);

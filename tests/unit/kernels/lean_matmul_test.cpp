@@ -49,6 +49,47 @@ TEST(LeanMatmul, HasTheBitsOfTheProductThatItStandsFor) {
   }
 }
 
+TEST(LeanMatmul, QuantisedWeightsGiveTheBitsOfTheirWideProducts) {
+  for (uint64_t seed = 0; seed < 240; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const kernels::Isa plain = kernels::Isa::baseline;
+    const DType dtype = random.pick({DType::int32, DType::int32, DType::float32, DType::float32, DType::float64});
+    Shape sizes = {random.pick({1, 2, 4, 7, 19}), random.between(1, 200), random.between(2, 70)};
+    if (seed % 4 == 0) sizes = random.pick<Shape>({{3, 2200, 300}, {300, 70, 9}, {9, 2100, 270}, {1, 64, 1100}});
+    const auto [m, k, n] = std::tuple(sizes[0], sizes[1], sizes[2]);
+    const auto array = [&](const Type& type) { return Array{type, random.array(type)}; };
+    const auto wide = [&](const Array& x) { return run(plain, Op::cast, {x}, {static_cast<int64_t>(dtype)}); };
+    const LeanProduct form{.is_partial = is_float(dtype) && random.one_in(4),
+                           .is_second_transposed = is_float(dtype) || !random.one_in(4)};
+    const bool are_bytes = !is_float(dtype) && form.is_second_transposed;
+    std::vector<Array> given = {array({are_bytes ? DType::int8 : dtype, {2, m, k}}),
+                                array({DType::int8, form.is_second_transposed ? Shape{n, k} : Shape{k, n}})};
+    for (Array& bytes : given) {
+      if (are_bytes && random.one_in(4)) std::ranges::fill(bytes.data, random.pick<char>({'\x80', '\x7f'}));
+    }
+    Array second = wide(given[1]);
+    if (is_float(dtype)) second = run(plain, Op::mul, {second, given.emplace_back(array({dtype, {n, 1}}))});
+    if (form.is_second_transposed) second = run(plain, Op::transpose, {second}, {1, 0});
+    const std::vector<Array> factors = {wide(given[0]), second};
+    const Array want = form.is_partial ? run(plain, Op::partial_matmul, factors, {0}) : run(plain, Op::matmul, factors);
+    for (const kernels::Isa isa : kernels::supported_isas())
+      ASSERT_TRUE(run(isa, Op::lean_matmul, given, form.attrs()) == want);
+
+    kernels::Share share{.whole = {Op::lean_matmul, form.attrs(), {}, want.type}, .members = 3};
+    std::vector<const void*> operands;
+    for (const Array& operand : given) {
+      share.whole.operands.push_back(operand.type);
+      operands.push_back(operand.data.data());
+    }
+    if (!can_share_rows(share.whole)) continue;
+    const GuardedBuffer result(garbage(want.type.bytes())), workspace(garbage(workspace_bytes(share.whole), 64));
+    for (; share.member < share.members; ++share.member)
+      make_kernel(share, kernels::best_isa())->run(result.data(), operands.data(), workspace.data());
+    ASSERT_TRUE(canonical(want.type.dtype, result.bytes()) == want.data);
+  }
+}
+
 TEST(LeanMatmul, BatchesAndTheSharesOfATeamHaveTheBitsOfEachProduct) {
   for (uint64_t seed = 0; seed < 80; ++seed) {
     SCOPED_TRACE(seed);

@@ -84,6 +84,8 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [own-sleef.md](own-sleef.md) | Bits that ignore the other libraries in a process |
 | [long-sums.md](long-sums.md) | An order for long sums that any split reproduces: binned leaves, against binning every term |
 | [dense-products.md](dense-products.md) | Fused multiply-add as the arithmetic of products, their blocking, and their spellings |
+| [split-models.md](split-models.md) | A layer's exchange reuses the buffers of the one before, in the bound on memory |
+| [quantised-weights.md](quantised-weights.md) | Products of bytes, and scaled weights that are never stored |
 | [decoders.md](decoders.md) | Beams reordered in place, splits by batch and by layer, products of a few rows, and the figures against PyTorch |
 | [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
 | [short-axes.md](short-axes.md) | Unrolling short axes, running chains in strips, and the limits by hand |

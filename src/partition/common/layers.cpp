@@ -14,7 +14,9 @@ std::vector<LayerHome> deal_layers(const Graph& graph, const Target& target) {
   for_each_node(graph, [&](NodeId id) {
     if (graph[id].op != Op::matmul || graph[id].rank != kUnplaced) return;
     NodeId weights = graph[id].operands[1];
-    while (graph[weights].op == Op::cast || graph[weights].op == Op::transpose) weights = graph[weights].operands[0];
+    while (graph[weights].op == Op::cast || graph[weights].op == Op::transpose || graph[weights].op == Op::mul) {
+      weights = std::ranges::max(graph[weights].operands, {}, [&](NodeId part) { return graph[part].type.elements(); });
+    }
     if (!is_ambient(graph[weights])) return;
     const auto bytes = static_cast<double>(graph[weights].type.bytes());
     const auto [middle, is_new] = middle_of.try_emplace(weights, total + bytes / 2);
@@ -23,7 +25,7 @@ std::vector<LayerHome> deal_layers(const Graph& graph, const Target& target) {
   });
   // Once a plan hasn't fitted, the weights count as the cause if they take half the memory.
   const double room = static_cast<double>(target.memory_bytes) / (target.minimizes_memory() ? 2 : 1);
-  if (total <= room || kLeastSaving * largest > room) return {};
+  if (total <= room || kLeastSaving * largest > static_cast<double>(target.memory_bytes)) return {};
   std::vector<LayerHome> homes;
   homes.reserve(products.size());
   for (const auto& [product, middle] : products)

@@ -14,6 +14,7 @@
 #include "partition/lower/leaps.h"
 #include "partition/lower/overlap.h"
 #include "partition/lower/peaks.h"
+#include "partition/lower/replies.h"
 #include "partition/lower/strands.h"
 #include "partition/lower/team_needs.h"
 #include "plan/checkpoint_limits.h"
@@ -79,28 +80,47 @@ struct Traffic {
   }
 };
 
-/// The most bytes of invited bundles that the worker awaits at once.
-uint64_t awaited_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
+/// The most that the worker awaits at once in some of its ordered slots, with so many bytes for each.
+uint64_t awaited_in_order(const plan::WorkerPlan& worker, const auto& bytes_of) {
   std::map<plan::FrameId, uint64_t> peaks;
-  uint64_t unordered = 0;
   for (const plan::Frame& frame : worker.frames | std::views::reverse) {
     absl::flat_hash_set<plan::SlotId> awaited;
     uint64_t bytes = 0, &peak = peaks[frame.id];
     for (const plan::Task& task : frame.tasks) {
       for (const auto [slot, captured] : task.inputs)
-        bytes -= !captured && awaited.erase(slot) > 0 ? frame.slots[slot].bytes : 0;
+        bytes -= !captured && awaited.erase(slot) > 0 ? bytes_of(frame.slots[slot]) : 0;
       for (const plan::SlotId slot : task.invites) {
-        if (frame.slots[slot].ordered) bytes += frame.slots[*awaited.insert(slot).first].bytes;
+        if (frame.slots[slot].ordered) bytes += bytes_of(frame.slots[*awaited.insert(slot).first]);
       }
       peak = std::max(peak, bytes + (task.kind == plan::TaskKind::enter ? peaks[task.target] : 0));
     }
     peak *= frame.tracks;
+  }
+  return peaks[plan::kRootFrame];
+}
+
+/// The most bytes of invited bundles that the worker awaits at once.
+uint64_t awaited_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
+  uint64_t bytes = awaited_in_order(worker, [](const plan::Slot& slot) { return slot.bundle ? slot.bytes : 0; });
+  for (const plan::Frame& frame : worker.frames) {
     for (const plan::Slot& slot : frame.slots) {
       if (slot.bundle && slot.bundle->is_invited && slot.arrives() && !slot.ordered)
-        unordered += slot.bytes * copies_of(plan, slot);
+        bytes += slot.bytes * copies_of(plan, slot);
     }
   }
-  return peaks[plan::kRootFrame] + unordered;
+  return bytes;
+}
+
+/// A reply waits to be sent no longer than its receiver awaits it. This is how much less than all of them that is.
+uint64_t spared_by_replies(const plan::Plan& plan, plan::Rank sender, const plan::WorkerPlan& receiver) {
+  const auto bytes_of = [&](const plan::Slot& slot) {
+    return slot.ordered && slot.sender == sender ? slot.bytes + kBytesARecord : 0;
+  };
+  uint64_t all = 0;
+  for (const plan::Frame& frame : receiver.frames) {
+    for (const plan::Slot& slot : frame.slots) all += bytes_of(slot) > 0 ? bytes_of(slot) * copies_of(plan, slot) : 0;
+  }
+  return all == 0 ? 0 : all - std::min(all, awaited_in_order(receiver, bytes_of));
 }
 
 /// A part waits to be sent no longer than its receiver awaits it, and the others await what this worker does.
@@ -121,7 +141,7 @@ uint64_t bundle_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
          packets;
 }
 
-uint64_t message_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
+uint64_t message_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker, bool has_replies) {
   std::map<plan::Rank, Traffic> out;
   std::map<plan::Rank, Traffic> in;
   for (const plan::Frame& frame : worker.frames) {
@@ -133,7 +153,10 @@ uint64_t message_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
     if (frame.control.progress_to) out[frame.control.progress_to->peer].add(0, frame.max_steps);
   }
   uint64_t total = bundle_bytes(plan, worker);
-  for (const auto& [peer, traffic] : out) total += traffic.bytes + traffic.packet_buffer();
+  for (const auto& [peer, traffic] : out) {
+    total += traffic.bytes + traffic.packet_buffer();
+    if (has_replies) total -= spared_by_replies(plan, worker.rank, plan.workers[peer]);
+  }
   for (const auto& [peer, traffic] : in) total += traffic.packet_buffer();
   return total;
 }
@@ -145,10 +168,12 @@ uint64_t held_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker, cons
   };
   if (std::ranges::none_of(worker.peers, has_socket)) return 0;
   uint64_t bytes = worker.circles.empty() ? 0 : awaited_bytes(plan, worker);
+  bytes += awaited_in_order(worker,
+                            [&](const auto& slot) { return slot.sender && has_socket(*slot.sender) ? slot.bytes : 0; });
   for (const plan::Frame& frame : worker.frames) {
     for (const plan::Slot& slot : frame.slots) {
       // One packet of each peer counts as a message.
-      if (slot.sender && has_socket(*slot.sender)) bytes += slot.bytes * (copies_of(plan, slot) - 1);
+      if (slot.sender && !slot.ordered && has_socket(*slot.sender)) bytes += slot.bytes * (copies_of(plan, slot) - 1);
       if (slot.bundle && slot.arrives() && !slot.bundle->is_invited) bytes += slot.bytes * copies_of(plan, slot);
     }
   }
@@ -221,8 +246,8 @@ uint64_t logging_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker, c
   return std::min(all, largest + backlog) + std::min(2 * all, kBytesOnTheirWay);
 }
 
-plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker, const Target& target) {
-  plan::Memory memory{.messages = message_bytes(plan, worker), .checkpoints = storing_bytes(plan, worker)};
+plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker, const Target& target, bool has_replies) {
+  plan::Memory memory{.messages = message_bytes(plan, worker, has_replies), .checkpoints = storing_bytes(plan, worker)};
   memory.checkpoints += saving_bytes(plan, worker);
   memory.messages += logging_bytes(plan, worker, target);
   const auto add_buffers = [&](uint64_t bytes, uint64_t count) {
@@ -262,7 +287,8 @@ void share_pages(plan::WorkerPlan& worker, uint64_t room) {
 
 /// Returns the most that any worker needs.
 uint64_t apply_windows(plan::Plan& plan, const Target& target, uint64_t spare_bytes) {
-  parallel_for(plan.workers.size(), threads_for(plan.graph.nodes.size(), kNodesAThread), [&](size_t rank) {
+  const size_t threads = threads_for(plan.graph.nodes.size(), kNodesAThread);
+  parallel_for(plan.workers.size(), threads, [&](size_t rank) {
     plan::WorkerPlan& worker = plan.workers[rank];
     for (plan::Frame& frame : worker.frames) {
       if (frame.id == plan::kRootFrame) continue;
@@ -275,7 +301,11 @@ uint64_t apply_windows(plan::Plan& plan, const Target& target, uint64_t spare_by
       frame.max_steps = max_steps(plan, plan::loop_of(frame.id));
     }
     choose_strands(plan, worker, spare_bytes);
-    worker.memory = bound(plan, worker, target);
+  });
+  const bool has_replies = order_replies(plan, kSparesASmallPlan * spare_bytes);
+  parallel_for(plan.workers.size(), threads, [&](size_t rank) {
+    plan::WorkerPlan& worker = plan.workers[rank];
+    worker.memory = bound(plan, worker, target, has_replies);
     worker.memory.overhead = held_bytes(plan, worker, target);
   });
   uint64_t most = 0;

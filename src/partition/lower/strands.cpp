@@ -41,7 +41,8 @@ class Chooser {
     for (plan::Frame& frame : worker_.frames | std::views::reverse) {
       frames_[frame.id] = &frame;
       for (plan::Slot& slot : frame.slots) slot.ordered = false;
-      for (const Task& task : frame.tasks) {
+      for (Task& task : frame.tasks) {
+        std::erase_if(task.invites, [&](SlotId slot) { return !frame.slots[slot].bundle; });  // See `order_replies`.
         for (const SlotId slot : task.invites) invited_.insert(frame.slots[slot].value);
       }
       order_state(frame);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "partition/common/editor.h"
+#include "partition/common/scales.h"
 #include "partition/common/sent_boxes.h"
 #include "partition/common/structure.h"
 #include "partition/traffic/partial_sums.h"
@@ -79,9 +80,36 @@ void join_overlapping(Graph& graph) {
   editor.finish();
 }
 
+/// Such as the activations of a model in `bfloat16`, which each worker gathers for its columns of a product.
+void gather_narrow(Graph& graph) {
+  Editor editor(graph);
+  bool has_changed = false;
+  for_each_node(graph, [&](NodeId id) {
+    if (graph[id].op != Op::concatenate || graph[id].type.bytes() < kMediumBytes) return;
+    const Node whole = graph[id];
+    Operands narrow;
+    int64_t crossing = 0;
+    for (const NodeId part : whole.operands) {
+      const Node& cast = graph[part];
+      if (cast.op != Op::cast || cast.region != whole.region) return;
+      const Node& source = graph[narrow.emplace_back(cast.operands[0])];
+      if (!is_for_storage(source.type.dtype) || source.type.bytes() >= cast.type.bytes() ||
+          source.type.dtype != graph[narrow[0]].type.dtype || source.rank != cast.rank || source.region != cast.region)
+        return;
+      crossing += crosses(whole, cast) ? cast.type.bytes() : 0;
+    }
+    if (kLeastSaving * crossing < whole.type.bytes()) return;
+    const NodeId joined = editor.insert_before(id, Op::concatenate, narrow, whole.attrs);
+    editor.replace(id, editor.insert_before(id, Op::cast, {joined}, graph[whole.operands[0]].attrs));
+    has_changed = true;
+  });
+  if (has_changed) editor.finish();
+}
+
 }  // namespace
 
 void shape_crossings(Graph& graph) {
+  gather_narrow(graph);
   move_to_producers(graph);
   join_overlapping(graph);
   for_each_node(graph, [&](NodeId id) {

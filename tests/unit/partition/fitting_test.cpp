@@ -35,6 +35,20 @@ TEST_F(Fitting, ATableThatIsLargerThanAWorkerIsSplit) {
                 {.machines = std::vector<uint32_t>(8), .memory_bytes = 64 << 20});
 }
 
+TEST_F(Fitting, TheLayersOfAModelShareTheBuffersOfTheirExchanges) {
+  constexpr int64_t kLayers = 48, kRows = 256, kWidth = 2048, kWeightsOfAWorker = kLayers * kWidth * kWidth;
+  Values weights;
+  for (int layer = 0; layer < kLayers; ++layer)
+    weights.push_back(input("w" + std::to_string(layer), {DType::float32, {kWidth, kWidth}}));
+  const auto layers = [&](NodeId x) {
+    for (const NodeId w : weights)
+      x = op(Op::shard, {op(Op::tanh, {op(Op::matmul, {x, op(Op::transpose, {w}, {1, 0})})})}, {1});
+    return x;
+  };
+  expect_to_fit(repeat(3, layers(input("x", {DType::float32, {kRows, kWidth}})), layers),
+                {.machines = {0, 0, 0, 0}, .memory_bytes = kWeightsOfAWorker * 3 / 2});
+}
+
 TEST_F(Fitting, SavingHopsOnSlowLinksGivesWay) {
   constexpr int64_t kRows = 20'000, kColumns = 200;
   const auto roll = [&](NodeId u, int64_t first) {

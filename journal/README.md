@@ -65,6 +65,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [uneven-machines.md](uneven-machines.md) | Cuts by cores and by the model of processor, and tiles that were priced wrongly |
 | [bundles.md](bundles.md) | Exchanges among all as one value a worker, long repeats, and claims against use |
 | [partners.md](partners.md) | No packets between workers that have nothing for each other, and messages that cross once |
+| [weaves.md](weaves.md) | A pipeline's steps as one loop, so that the one pass wins on four cores |
 | [forecast-sums.md](forecast-sums.md) | Foretelling a sum to the last bit, so that CG makes one pass and waits once |
 | [sums-beside-halos.md](sums-beside-halos.md) | Hiding a Krylov method's halos behind all its sums, and control with one sum |
 | [rounds.md](rounds.md) | Computed indices, in rounds |
@@ -123,6 +124,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [handshakes.md](handshakes.md) | Why a crowd's handshakes and a slow put failed on a busy machine, and what a handshake costs |
 | [cuts-and-crowds.md](cuts-and-crowds.md) | How a worker tells a cut from a link whose queues are full |
 | [useful-time.md](useful-time.md) | When wide runs take checkpoints, what a loss copies, and what slow links would need |
+| [cheap-losses.md](cheap-losses.md) | Fresh pages, pacing timers and moves: what checkpoints and restarts spent their time on |
 | [one-answer.md](one-answer.md) | One answer to "is it saved?" |
 | [moving-streams.md](moving-streams.md) | How a link leaves a stalled connection without losing a byte |
 | [slow-links.md](slow-links.md) | Waiting, nudges, large packets and control, where each packet costs processor time |

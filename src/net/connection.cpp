@@ -9,6 +9,7 @@
 #include "base/ticks.h"
 #include "net/handshake_turns.h"
 #include "net/local_user.h"
+#include "net/pacing.h"
 
 namespace loomsplit::net {
 namespace {
@@ -45,7 +46,7 @@ void Connection::start_connector() {
   guarded([this] {
     start_deadline();
     send_in_handshake(handshake_.greeting());
-    if (const auto endpoint = resolve_at_once(peer_)) return attach(start_connecting(*endpoint));
+    if (const auto endpoint = resolve_at_once(peer_)) return attach(start_connecting(*endpoint, limits_.unpaced));
     std::thread([this, self = shared_from_this()] {
       try {
         const Endpoint endpoint = resolve(peer_, limits_.handshake_timeout);
@@ -53,7 +54,7 @@ void Connection::start_connector() {
           const std::lock_guard lock(mutex_);
           looked_up_ = endpoint;
         }
-        loop::post([this, self, endpoint] { guarded([&] { attach(start_connecting(endpoint)); }); });
+        loop::post([this, self, endpoint] { guarded([&] { attach(start_connecting(endpoint, limits_.unpaced)); }); });
       } catch (const std::exception& error) {
         close_soon(Error(ErrorKind::unavailable, error.what()));
       }
@@ -259,6 +260,7 @@ void Connection::watch_traffic() {
 }
 
 void Connection::look_at_traffic() {
+  if (limits_.impatient) suit_algorithm_to_losses(stream_->fd());  // It must not stand still for long.
   const Traffic before = std::exchange(traffic_, traffic_of(stream_->fd()));
   const bool more_comes = inbox_.is_mid_message() || stream_->holds_unread();
   const bool more_goes = traffic_.has_unsent || send_queue_.bytes() > 0;

@@ -1,5 +1,7 @@
 #include "partition/predict/frame_time.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -9,6 +11,7 @@
 #include "base/parallel.h"
 #include "partition/common/cost.h"
 #include "partition/common/forecast_branches.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
 #include "partition/predict/tape_cost.h"
@@ -24,6 +27,7 @@ using plan::TaskKind;
 
 /// The costs are those of short, well-fused blocks. This is the median for whole solvers: journal/getting-there.md.
 constexpr double kSlowdownOfLongBlocks = 1.5, kLongBlock = 5e5;
+constexpr double kPlainByte = 0.1;
 constexpr double kPackingAValue = 20;
 constexpr double kReadingAPost = 50;
 /// Control rides on data, or covers several iterations at once: between machines, a whole window.
@@ -56,6 +60,19 @@ std::optional<plan::ScopeId> forecast_arm_around(const Graph& graph, const plan:
   const auto outer = std::ranges::find(frame.branches, graph.regions[region].owner, &plan::BranchScopes::node);
   if (outer == frame.branches.end()) return std::nullopt;
   return outer->arms[branch_at(graph, outer->node).arms[1] == region ? 1 : 0];
+}
+
+/// Between a forecast's passes, its predicates and scalars come from several quick tasks, and leave in one packet.
+bool is_of_the_verdict(const plan::Frame& frame, std::span<const plan::SlotId> slots) {
+  return std::ranges::all_of(slots, [&](plan::SlotId id) {
+    return frame.slots[id].scope <= plan::kBodyScope && std::cmp_less_equal(frame.slots[id].bytes, kTinyBytes);
+  });
+}
+
+bool is_users_arm(const Graph& graph, const plan::Frame& frame, plan::ScopeId scope) {
+  return std::ranges::any_of(frame.branches, [&](const plan::BranchScopes& branch) {
+    return std::ranges::count(branch.arms, scope) > 0 && branch.period <= 1 && !ForecastBranch::of(graph[branch.node]);
+  });
 }
 
 class FrameModel {
@@ -253,6 +270,9 @@ class FrameModel {
     const double duration = often * (at_best * slowdown + meetings * meeting_of(cost.hands));
     Load& load = time_.loads[hardware_.core_of(rank)];
     load.work += often * alone;
+    const double plain = often * std::hypot(starting + cost.longest.nanoseconds, cost.longest.bytes * kPlainByte);
+    load.plain += plain;
+    load.in_arms += is_users_arm(plan_.graph, *members_[rank].frame, task.scope) ? plain : 0;
     load.unshared += often * (at_best * slowdown - alone / hardware_.team_of(rank));
     load.in_tiles +=
         often * slowdown * std::hypot(cost.in_tiles.nanoseconds / speed, cost.in_tiles.bytes * byte_times_[rank]);
@@ -319,7 +339,10 @@ class FrameModel {
     }
     for (const auto& [peer, packet] : packets) {
       const auto& [values, bytes] = packet;
-      const Hardware::Passage passage = hardware_.passage(rank, peer, bytes);
+      Hardware::Passage passage = hardware_.passage(rank, peer, bytes);
+      if (has_forecast_ && passage.at_port > 0 && is_of_the_verdict(*member.frame, slots) &&
+          !told_.emplace(rank, peer).second)
+        passage.at_each_end = passage.at_port = 0;
       const double handling = share * (passage.at_each_end + kPackingAValue * static_cast<double>(values.size()));
       JobId sent = occupy(hardware_.core_of(rank), &Load::messages, handling);
       table_.order(source.job, sent, 0, source.lag);
@@ -441,6 +464,10 @@ class FrameModel {
   std::span<const FramePart> parts_;
   plan::FrameId id_;
   bool is_resident_ = is_resident();
+  bool has_forecast_ = !parts_.empty() && std::ranges::any_of(parts_[0]->branches, [&](const auto& branch) {
+    return ForecastBranch::of(plan_.graph[branch.node]).has_value();
+  });
+  absl::flat_hash_set<std::pair<Rank, Rank>> told_;  ///< Those whose packet of the verdict has been counted.
   uint32_t window_;
   std::vector<FrameTime>& times_;
   FrameTime& time_;

@@ -39,6 +39,21 @@ So only the second could double by its plan. The last two can do so only if the 
 | 64, 8, 19, 100 | 6.9 | 4.5 | 648 | 480 |
 | 64, 4, 19, 300, where halos are through in time | 4.4 | 4.4 | 514 | 436 |
 
+## On 64 machines
+
+One run each of `bench.wide --clusters 64x4`, in ms an iteration. The new build also has forecasts and woven passes, so these aren't the gains of this page alone. The aim was twice 0.4.1's rate, and **all three missed it.**
+
+| | 0.4.1 | New | New, with pieces cut by machines' lags |
+| --- | --- | --- | --- |
+| A sum | 21 | 16 | |
+| `implicit_heat` | 149 | 90 | |
+| `hub_ranks` | 557 | 558 | 919 |
+| `drifting_charges` | 7,241 | Not run | 7,729 |
+
+Uneven pieces cost these two dearly. With paces of 1 to 0.25 in `rehearse`, the busiest machine sent 16.0 MB for 11.5 in `hub_ranks`, and 60 for 21 in `drifting_charges`.
+
+In the main job's timeline, an iteration took 107 ms on average, and the machine with the longest pass computed for 94 of them. A hub sends its machines the true `beta` a hop before the leader's verdict, which is 45 needless packets.
+
 ## How a write stays simple
 
 A socket may take only some of the records. The stream could accept the bytes and keep the rest, but then the link, the poller and [a moving stream](moving-streams.md) would each have to know of a second backlog.

@@ -65,7 +65,9 @@ Only where the bus is the limit. In the one pass a core computes and waits for m
 
 On 32 idle cores the first price and prediction chose no forecast at all: 25.6 to 26.3 ms for the main job, as without the pass. A machine's bandwidth is measured in bursts of 2 MiB a thread, and with 500 GB/s or more the compiler does just that, though the bus has 110.
 That is the likely cause, but the measured figure wasn't recorded. The pass now believes at most 8 GB/s a core. With 6 million points a forced forecast lost there, 3.8 to 4.7 ms against 2.9 to 3.3, so the state must be five times the caches.
-**The gain with those two rules hasn't been timed.**
+[weaves.md](weaves.md) has the gains with those two rules, and today's price.
+
+One build had [switches](alternatives/forecast-switches.patch) for these timings.
 
 ## What went wrong
 

@@ -311,9 +311,11 @@ uint64_t PipelineProgram::workspace_bytes(const Pipeline& pipeline) {
 PipelineProgram::PipelineProgram(const Pipeline& pipeline, kernels::Isa isa, bool generates_code, int64_t cache_bytes)
     : pipeline_(&pipeline), weaver_(pipeline), pointer_bytes_(pointer_bytes(pipeline)) {
   const kernels::Isa generated = generates_code ? isa : kernels::Isa::baseline;
+  // With AVX2's few registers, and with rims along two axes, weaves lose as often as they gain: journal/weaves.md.
+  const bool weaves =
+      generated == kernels::Isa::avx512 && (pipeline.axes[kPlanes].extent == 1 || pipeline.axes[kRows].extent == 1);
   Cutter cutter(pipeline, weaver_, cache_bytes);
-  for (int64_t tile = 0; tile < pipeline.axes[kColumns].tiles; ++tile)
-    columns_.push_back(cutter.cut(tile, generated != kernels::Isa::baseline));
+  for (int64_t tile = 0; tile < pipeline.axes[kColumns].tiles; ++tile) columns_.push_back(cutter.cut(tile, weaves));
   code_ = MachineCode(cutter.plain.formulas, cutter.plain.far, generated);
   woven_code_ = MachineCode(cutter.woven.formulas, cutter.woven.far, generated);
   formulas_ = std::move(cutter.plain.formulas);

@@ -21,7 +21,7 @@ constexpr double kSlowdown = 1.4;
 /// figures are in journal/weaves.md.
 constexpr double kSlowdownOfAStream = 1.4, kSlowdownInDepth = 1.5;
 /// A large processor has several shared caches, of which a machine's speeds tell of one.
-constexpr double kFarBeyond = 5;
+constexpr double kFarBeyond = 4;
 /// Only every other iteration can be saved while arrays lag, so a cancel may wait this much longer.
 constexpr double kLongestLag = 2e8;
 /// A sum waits for whichever machine was held up since the last one. With each doubling of the machines that is this

@@ -125,13 +125,21 @@ class Cutter {
     return static_cast<double>(bytes) * hardware_.memory_byte(rank) >= round_trip;
   }
 
+  /// The machine that a sum waits for has no wait to fill, and would read such an update's operand from memory again.
+  bool is_far(NodeId value) const {
+    const uint32_t machine = target_.machines[graph_[value].rank];
+    return static_cast<double>(graph_[value].type.bytes()) * target_.workers_on(machine) >=
+           target_.speed_of(machine).shared_cache_bytes;
+  }
+
   /// Others wait for some of a forecast's pass, so all of it is urgent. Only an update may leave, to fill a long wait.
   void keep_in_one_pass(const Branch& branch) {
     if (!ForecastBranch::of(graph_[branch.node]) || participants_.of(graph_[branch.node]).count() < 2) return;
     for (const RegionId arm : branch.arms) {
       for (const NodeId result : graph_.regions[arm].results) {
         const Node& node = graph_[result];
-        if (node.region == arm && (!is_large(result) || outweighs_a_wait(node.type.bytes(), node.rank)))
+        if (node.region == arm &&
+            (!is_large(result) || is_far(result) || outweighs_a_wait(node.type.bytes(), node.rank)))
           blocks_.keys[result].can_wait = false;
       }
     }

@@ -135,9 +135,18 @@ TEST(Forecasts, MakeOnePassOnEachOfManySmallMachines) {
   target.machines.clear();
   for (uint32_t worker = 0; worker < 64; ++worker) target.machines.push_back(worker / 4);
   target.team = 4;
+  target.between_machines.latency_us = 5000;
   const plan::Plan plan = partition(descent(16384, 16384), target);
   EXPECT_TRUE(explain(plan).loops[0].forecasts_sums);
-  EXPECT_THAT(explain_text(plan), ::testing::HasSubstr("3 pipelines"));
+  EXPECT_THAT(explain_text(plan), ::testing::HasSubstr("pipelines, in which"));
+  // However long a sum takes, x moves in that pass, beside r and p.
+  std::vector<int64_t> stored;
+  for (const tape::Tape& tape : plan.workers.back().tapes) {
+    for (const tape::Pipeline& pipeline : tape.pipelines)
+      stored.push_back(std::ranges::count_if(
+          pipeline.arrays, [](const auto& array) { return array.is_written && array.bytes > 100 << 20; }));
+  }
+  EXPECT_THAT(stored, ::testing::Contains(3));
 }
 
 TEST(Forecasts, PayOnManyCoresWhateverABurstShows) {

@@ -282,12 +282,22 @@ TEST(Weaves, TwoProductsAndTheirSumsAreOneLoopWithTheKernelsBits) {
             lower_in_pipelines(Listing(graph, s.block), {.far_bytes = 1, .ring_bytes = ring_bytes}).value();
         expect_values_on_any_engine(graph, s.block, tape, seed);
         for (const kernels::Isa isa : kernels::supported_isas()) {
-          if (isa == kernels::Isa::baseline || tape.pipelines[0].tiles() > 1) continue;
+          if (isa != kernels::Isa::avx512 || shape.size() > 2 || tape.pipelines[0].tiles() > 1) continue;
           EXPECT_GT(woven_share(tape.pipelines[0], isa), 0.5);
         }
       }
     }
   }
+}
+
+TEST(Weaves, HoldMoreTotalsThanTheRegistersDo) {
+  Stencils s;
+  NodeId x = s.around(s.input({DType::float64, {40, 1100}}));
+  for (int power = 0; power < 7; ++power) s.block.outputs.push_back(s.reduced(Op::sum, x = s.op(Op::mul, {x, x})));
+  const Graph graph = s.finish();
+  const Tape tape = lower_in_pipelines(Listing(graph, s.block), {.far_bytes = 1}).value();
+  EXPECT_EQ(Weaver(tape.pipelines[0]).groups().at(0).strands.size(), 7);
+  expect_values_on_any_engine(graph, s.block, tape, 1);
 }
 
 TEST(Weaves, EndWhereAStepNeedsItsNeighboursLatestResults) {

@@ -486,13 +486,15 @@ TEST_F(Moves, ARunWidensWhenMachinesJoinUnlessItChoseItsWidth) {
 /// A run whose checkpoints are slow to reach partners is about to widen.
 class LargeMoves : public Moves {
  protected:
-  LargeMoves() {
+  explicit LargeMoves(std::optional<double> checkpoint_every = {}) {
     for (size_t i = 4; i < 8; ++i) world_.crash(i);
-    world_.copy_bytes = 50 << 20;
+    world_.copy_bytes = 120 << 20;
     world_.quick_cost = 1s;
     world_.durable_cost = 1min;
     world_.store_slow = true;
-    run_ = world_.submit(heavy(8));
+    Job job = heavy(8);
+    job.options.checkpoint_every = checkpoint_every;
+    run_ = world_.submit(job);
     takes_checkpoints = false;
     work(60s);
     world_.checkpoint(run_, {kOuter, {}, 1});
@@ -520,6 +522,17 @@ TEST_F(LargeMoves, WaitForTheRecordButForNoSecondCopy) {
   for (const protocol::SpreadCopy& order : world_.workers[0].unanswered) EXPECT_NE(order.copy.name.iteration, 2);
   work(1s);
   EXPECT_NEAR(world_.view(run_).work_at_risk->any, 10, 1.5) << "since the one before";
+}
+
+class LargeMovesWithRareCheckpoints : public LargeMoves {
+ protected:
+  LargeMovesWithRareCheckpoints() : LargeMoves(/*checkpoint_every=*/10) {}
+};
+
+TEST_F(LargeMovesWithRareCheckpoints, SoonTakeAFreshOne) {
+  reach_checkpoint();
+  ASSERT_EQ(world_.record(run_).attempts, 2);
+  EXPECT_EQ(world_.order(run_).intervals.at(kOuter), 3s);
 }
 
 TEST_F(LargeMoves, FallBackOnTheCheckpointBeforeIfAHolderIsLost) {

@@ -116,6 +116,8 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
     const auto first = orders.intervals.find(quick.name.loop);
     if (!lone_holders(quick).empty()) {
       attempt_->to_mend.insert(quick.name);
+    } else if (!quick.counts && interval_ > kWeakenedFor) {
+      orders.intervals[quick.name.loop] = kWeakenedFor;  // Or each move would cost a write to the store.
     } else if (first != orders.intervals.end() && first->second > interval_) {
       orders.intervals.erase(first);
     }

@@ -18,6 +18,7 @@ add_test(NAME simulate_cluster_refusals COMMAND simulate --cluster --seeds 10000
 add_test(NAME simulate_cluster_racks COMMAND simulate --cluster --seeds 1999000000..1999000100 --require-coverage)
 add_test(NAME simulate_cluster_teams COMMAND simulate --cluster --seeds 2000000000..2000000300 --require-coverage)
 add_test(NAME simulate_cluster_claims COMMAND simulate --cluster --seeds 3000000000..3000000150 --require-coverage)
+add_test(NAME simulate_cluster_lags COMMAND simulate --cluster --seeds 4000000000..4000000040)
 add_test(NAME simulate_cluster_kept_plans COMMAND simulate --cluster --seeds 7000000000..7000000400 --require-coverage)
 add_test(NAME simulate_cluster_absence COMMAND simulate --cluster --seeds 8000000000..8000000100 --require-coverage)
 add_test(NAME simulate_cluster_reshuffles COMMAND simulate --cluster --seeds 9000000000..9000000400 --require-coverage)

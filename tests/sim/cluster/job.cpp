@@ -104,9 +104,9 @@ Job timed_job(Random& random) {
   return strips_job(random, trips, from_seconds(kTimedSeconds / iterations), random.between(2, 3), interval);
 }
 
-Job long_job(Random& random) {
+Job long_job(Random& random, int devices) {
   const auto trips = random.among<std::vector<int64_t>>({{240}, {120, 2}, {3, 80}});
-  return strips_job(random, trips, std::chrono::milliseconds(250), 3, 2);
+  return strips_job(random, trips, std::chrono::milliseconds(250), devices, 2);
 }
 
 Job awkward_job(Random& random) {

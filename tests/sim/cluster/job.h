@@ -32,8 +32,8 @@ Job random_job(Random& random, Program (*write)(Random&) = generate);
 /// Counted loops, one to three deep, that take about 25 s. Each innermost iteration logs one value.
 Job timed_job(Random& random);
 
-/// The same with three devices, iterations of at most 0.25 s, and a length of about a minute.
-Job long_job(Random& random);
+/// The same with so many devices, iterations of at most 0.25 s, and a length of about a minute.
+Job long_job(Random& random, int devices = 3);
 
 /// The same, with loops too short for a checkpoint of their own in a row, or with long intervals and long inner loops.
 Job awkward_job(Random& random);

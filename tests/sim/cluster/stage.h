@@ -89,6 +89,7 @@ struct Stage {
   std::map<protocol::AttemptId, Crew> crews;
   std::string slow_machine;
   bool work_divides = false;  ///< A timed job is as many times quicker as it has workers, and is predicted to be.
+  bool work_is_even = false;  ///< A long job's ranks with strips are predicted to take equally long.
   std::optional<double> predicted_work;  ///< In place of the compiler's figure, by which all these programs are short.
   uint64_t stops = 0;                    ///< How often a worker was asked for a last checkpoint.
   std::map<coordinator::RunId, runtime::CheckpointName> last_taken;

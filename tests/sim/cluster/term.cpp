@@ -233,6 +233,14 @@ void Term::compile(Source source, partition::Target target, Requester requester,
       partition::Prediction& time = plan.placement.chosen.prediction;
       time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());
     }
+    if (stage_.work_is_even) {
+      partition::Prediction& time = plan.placement.chosen.prediction;
+      time.iteration = 0.25;
+      time.executing = time.busiest = 1000 * time.iteration;
+      time.work_by_rank.clear();
+      for (const RankPlan& rank : plan.ranks) time.work_by_rank.push_back(rank.inputs.empty() ? 0 : 0.25F);
+      time.is_work_sure = true;
+    }
     if (stage_.predicted_work) plan.placement.chosen.prediction.work = *stage_.predicted_work;
     add_ballast(stage_, plan);
     stage_.compiled.push_back(target);

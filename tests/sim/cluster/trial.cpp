@@ -27,6 +27,8 @@ constexpr uint64_t kFirstWithTeams = 2'000'000'000;
 constexpr uint64_t kFirstWithRacks = kFirstWithTeams - 1'000'000;
 /// From here on, runs claim cores.
 constexpr uint64_t kFirstWithClaims = 3'000'000'000;
+/// From here on, there are enough machines to measure their lags.
+constexpr uint64_t kFirstWithLags = 4'000'000'000;
 /// From here on, new plans are slow to come, so restarts keep theirs.
 constexpr uint64_t kFirstWithKeptPlans = 7'000'000'000;
 /// From here on, workers are long without a scheduler, or are told to stop without one.
@@ -54,6 +56,8 @@ class Trial {
         seed_ % 2 == 0 ? long_absence() : notice_in_an_election();
       } else if (seed_ >= kFirstWithKeptPlans) {
         with_kept_plans();
+      } else if (seed_ >= kFirstWithLags) {
+        lagging();
       } else if (seed_ >= kFirstWithClaims) {
         with_claims();
       } else if (seed_ >= kFirstWithTeams) {
@@ -345,6 +349,38 @@ class Trial {
       expect(node->machine() != stage_.slow_machine, "move: the run is on the slow machine");
     outcome_.coverage.note(narrowed);
     finish(cluster);
+  }
+
+  /// A run leaves a machine that lags, at once or at a checkpoint. Mostly a fault strikes as it does.
+  void lagging() {
+    constexpr int kWorkers = 11, kWidth = 9;
+    stage_.round_trip_us = 0;
+    stage_.work_is_even = true;
+    Cluster cluster(stage_, kWorkers, /*tight=*/true, 1);
+    Job job = long_job(random_, kWidth);
+    job.options.workers = kWidth;
+    const bool is_young = random_.chance(0.6);
+    if (is_young) job.options.checkpoint_every = random_.among({0.0, 1.0, 30.0});
+    cluster.submit(std::move(job), 0s);
+    while (stage_.crews.empty()) pass(10ms);
+    pass(100ms);
+    if (!is_young) pass(20s);
+    stage_.slow_machine = second_busy_machine();
+    const auto has_moved = [&] { return !stage_.etcd.runs.at(1).moves.empty(); };
+    for (const Instant deadline = stage_.world.now() + 15s; !has_moved(); pass(10ms))
+      expect(stage_.world.now() < deadline, "move: the run stays where it is");
+    const coordinator::Move move = stage_.etcd.runs.at(1).moves.front();
+    expect(!is_young || move.reason.starts_with("some machines are slow"), "move: it is because {}", move.reason);
+    if (random_.chance(0.7)) {
+      pass(up_to(random_.among<Duration>({10ms, 300ms, 2s})));
+      const auto fault = static_cast<Feature>(random_.between(int(worker_crash), int(etcd_fails)));
+      const Party victim = random_.below(kWorkers);
+      cluster.inflict(fault, victim, (victim + 1) % kWorkers, up_to(8s));
+      return finish(cluster);
+    }
+    finish(cluster);
+    const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
+    expect(record.attempts == 2 && record.failures.empty(), "move: the run has {} attempts", record.attempts);
   }
 
   /// Schedulers die between a write and its answer.

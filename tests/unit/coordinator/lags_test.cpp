@@ -189,6 +189,43 @@ TEST_F(Lags, ARunThatIsSlowToCompileDoesNotBeginAgain) {
   EXPECT_EQ(world.record(run_for(10s, slow)).attempts, 1);
 }
 
+/// Ten are slow, of which one changes every 12 s. The others differ too.
+TEST_F(Lags, RunsOfTwentySecondsKeepUpWithSlowMachinesThatChange) {
+  constexpr int kRuns = 12, kIterations = 170, kTicksAChange = 120;
+  std::map<Job::Cuts, double> seconds;
+  for (const Job::Cuts cuts : {Job::Cuts::unknown, Job::Cuts::fine}) {
+    World& world = start_machines(kMachines + 1);
+    std::mt19937 random(1);
+    std::vector<double> own(kMachines + 1);
+    for (double& times : own) times = std::exp(0.25 * static_cast<double>(random() % 100) / 100 - 0.1);
+    std::vector<size_t> slow(10);
+    slowdown = own;
+    const auto slow_down = [&](size_t& worker) {
+      slowdown[worker] = own[worker];
+      slowdown[worker = random() % own.size()] = 1.5 + static_cast<double>(random() % 200) / 100;
+    };
+    std::ranges::for_each(slow, slow_down);
+    Job each = job();
+    each.cuts = cuts;
+    // A checkpoint of such a run would take too long.
+    each.options.checkpoint_every = 0;
+    size_t ticks = 0, attempts = 0;
+    for (int count = 0; count < kRuns; ++count) {
+      const RunId run = world.submit(each);
+      while (world.crew(run).empty() || iterations_of(run) < kIterations) {
+        if (++ticks % kTicksAChange == 0) slow_down(slow[ticks / kTicksAChange % slow.size()]);
+        work(kTick);
+      }
+      attempts += world.record(run).attempts;
+      world.finish(run);
+    }
+    seconds[cuts] = to_seconds(kTick) * static_cast<double>(ticks) / kRuns;
+    RecordProperty(cuts == Job::Cuts::fine ? "with_lags" : "without",
+                   fmt::format("{:.1f} s, {} attempts", seconds[cuts], attempts));
+  }
+  EXPECT_LT(seconds[Job::Cuts::fine], 0.85 * seconds[Job::Cuts::unknown]);
+}
+
 /// As work that depends on the data would.
 TEST_F(Lags, MovesGrowRareIfALagFollowsTheRun) {
   World& world = start_machines(12);

@@ -13,7 +13,8 @@ constexpr double kLeastSeconds = 0.9, kLeastIterations = 2;
 /// An older attempt has more to lose by a move, and so goes by more of its past.
 constexpr double kShareRemembered = 0.25, kLeastMemory = 2, kMostMemory = 10;
 /// Below these, a rank's time goes on its messages and on starting tasks, which its work says nothing of.
-constexpr double kLeastOfTheMostWork = 0.1, kLeastSecondsComputing = 2e-3, kLeastShareComputing = 0.05;
+constexpr double kLeastOfTheMostWork = 0.1, kLeastWork = 0.5e-3;
+constexpr double kLeastSecondsComputing = 2e-3, kLeastShareComputing = 0.05;
 
 double median_of(std::vector<double> values) {
   const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
@@ -37,7 +38,10 @@ void LagWatch::History::add(const protocol::Effort& effort, uint64_t iterations_
     const double kept = std::exp(-elapsed / std::clamp(kShareRemembered * watched, kLeastMemory, kMostMemory));
     recent = {kept * recent.computing + effort.computing - total->computing, kept * recent.elapsed + elapsed};
     recent_iterations = kept * recent_iterations + static_cast<double>(iterations_now - iterations);
+    recent_breaks *= kept;
     watched += elapsed;
+  } else {
+    recent_breaks += watched > 0 ? 1 : 0;
   }
   total = effort;
   iterations = iterations_now;
@@ -50,7 +54,7 @@ bool LagWatch::History::is_known() const {
 LagWatch::LagWatch(WorkerPool& pool, const CompiledPlan& plan, const std::vector<Team>& teams)
     : pool_(pool), plan_(plan), teams_(teams) {
   if (!plan.placement.chosen.prediction.is_work_sure || plan.target.machine_count() < kFewestMachinesCompared ||
-      strain_of(plan, teams) > 1)
+      strain_of(plan, teams) > 1 || std::ranges::max(work_) < kLeastWork)
     return;
   for (const Worker* worker : crew_of(teams)) ++members_[worker->machine];
   const double least = kLeastOfTheMostWork * std::ranges::max(work_);
@@ -77,42 +81,71 @@ bool LagWatch::is_disturbed(Instant now) {
   return now - *saving_since_ < kLongestIgnored;
 }
 
+/// Returns whether it has a new sample.
+bool LagWatch::take_samples(const Reading& reading, Instant now) {
+  const bool is_saving = is_disturbed(now);
+  bool is_news = false;
+  for (auto& [rank, history] : histories_) {
+    const Machine* machine = teams_[rank].front()->machine;
+    if (!members_.contains(machine) || machine->assignments > members_.at(machine)) history = {};
+    if (is_saving) history.total.reset();
+    const double watched = history.watched;
+    history.add(reading.efforts[rank], reading.iterations_by_rank[rank]);
+    is_news |= history.watched > watched;
+  }
+  return is_news;
+}
+
+/// By rank, of those that are known: the share of the slowest one's iteration in which it computes. Without sums, quick
+/// ranks run ahead for as far as the window allows, and compute all the time meanwhile.
+std::map<size_t, double> LagWatch::measure_shares() {
+  std::map<size_t, double> shares;
+  std::vector<double> iterations;
+  for (const auto& [rank, history] : histories_) {
+    if (history.is_known()) iterations.push_back(history.iteration());
+  }
+  if (iterations.empty()) return shares;
+  const double usual = iteration_ = median_of(std::move(iterations));
+  // A pulse's counts are older than its times.
+  const double miscounted = 2 + to_seconds(protocol::kHeartbeatPeriod) / usual;
+  for (const auto& [rank, history] : histories_) {
+    if (!history.is_known()) continue;
+    const bool is_in_step =
+        history.recent.elapsed / usual - history.recent_iterations <= (1 + history.recent_breaks) * miscounted;
+    const double own = is_in_step ? usual : history.iteration();
+    shares[rank] = history.share() * own;
+    iteration_ = std::max(iteration_, own);
+  }
+  for (auto& [rank, share] : shares) share /= iteration_;
+  return shares;
+}
+
 void LagWatch::note(const Reading& reading, Instant now) {
   if (histories_.empty()) return;
-  const bool is_saving = is_disturbed(now);
+  const bool is_news = take_samples(reading, now);
   struct Sums {
     Machine* machine = nullptr;
     double share = 0, planned = 0;
   };
   std::map<std::string_view, Sums> by_machine;
-  std::vector<double> shares, iterations;
-  bool is_news = false;
-  for (auto& [rank, history] : histories_) {
+  std::vector<double> shares;
+  for (const auto& [rank, share] : measure_shares()) {
     const Worker& head = *teams_[rank].front();
-    if (!members_.contains(head.machine) || head.machine->assignments > members_.at(head.machine)) history = {};
-    if (is_saving) history.total.reset();
-    const double watched = history.watched;
-    history.add(reading.efforts[rank], reading.iterations_by_rank[rank]);
-    if (!history.is_known()) continue;
-    is_news |= history.watched > watched;
     Sums& sums = by_machine[head.hello.machine];
-    sums = {head.machine, sums.share + history.share(), sums.planned + planned_time(rank)};
-    shares.push_back(history.share());
-    iterations.push_back(history.recent.elapsed / history.recent_iterations);
+    sums = {head.machine, sums.share + share, sums.planned + planned_time(rank)};
+    shares.push_back(share);
   }
   knows_all_ = false;
   // Pulses take turns, and a part of the machines may have another median than all.
   if (by_machine.size() < kFewestMachinesCompared || 4 * shares.size() < 3 * histories_.size()) return;
-  iteration_ = median_of(std::move(iterations));
-  busiest_ = std::min(1.0, std::ranges::max(shares));
-  if (const double share = median_of(shares);
-      share < kLeastShareComputing || share * iteration_ < kLeastSecondsComputing)
-    return;
+  const double usual = median_of(shares);
+  if (usual < kLeastShareComputing || usual * iteration_ < kLeastSecondsComputing) return;
   knows_all_ = shares.size() == histories_.size();
-  if (!is_news) return;
+  busiest_ = std::min(1.0, std::ranges::max(shares));
   std::vector<double> slowness;
   for (const auto& [name, sums] : by_machine) slowness.push_back(sums.share / sums.planned);
   share_a_work_ = median_of(std::move(slowness));
+  if (!is_news) return;
   for (const auto& [name, sums] : by_machine) sums.machine->lag.note(sums.share / sums.planned / share_a_work_, now);
 }
 

@@ -31,15 +31,19 @@ class LagWatch {
     uint64_t iterations = 0;
     protocol::Effort recent;
     double recent_iterations = 0;
-    double watched = 0;  ///< In seconds.
+    double recent_breaks = 0;  ///< Each may miscount some.
+    double watched = 0;        ///< In seconds.
 
     void add(const protocol::Effort& effort, uint64_t iterations_now);
     bool is_known() const;
     double share() const { return recent.computing / recent.elapsed; }
+    double iteration() const { return recent.elapsed / recent_iterations; }
   };
 
   double planned_time(size_t rank) const;
   bool is_disturbed(Instant now);
+  bool take_samples(const Reading& reading, Instant now);
+  std::map<size_t, double> measure_shares();
 
   WorkerPool& pool_;
   const CompiledPlan& plan_;

@@ -35,44 +35,62 @@ Column column_at(const char* columns, int64_t index) {
 
 #ifdef __AVX512BW__
 
+template <class T, class Stored>
+SliceOf<T> widened(SliceOf<Stored> entries) {
+  if constexpr (sizeof(Stored) < sizeof(T)) {
+    return _mm512_maskz_cvtps_pd(-1, entries);
+  } else {
+    return entries;
+  }
+}
+
 /// The lanes outside a mask add +0, which changes no sum.
 template <class T>
 struct RowSums {
-  static constexpr bool kIsWide = sizeof(T) == 8;
-
-  static SliceOf<T> whole(const T* from) {
-    SliceOf<T> lanes;
+  template <class Stored>
+  static SliceOf<T> whole(const Stored* from) {
+    SliceOf<Stored> lanes;
     __builtin_memcpy(&lanes, from, sizeof lanes);
-    return lanes;
+    return widened<T, Stored>(lanes);
   }
-  static SliceOf<T> some(unsigned mask, const T* from) {
-    if constexpr (kIsWide) {
-      return _mm512_maskz_loadu_pd(mask, from);
-    } else {
-      return _mm256_maskz_loadu_ps(mask, from);
-    }
+  static SliceOf<T> some(unsigned mask, const double* from) { return _mm512_maskz_loadu_pd(mask, from); }
+  static SliceOf<T> some(unsigned mask, const float* from) {
+    return widened<T, float>(_mm256_maskz_loadu_ps(mask, from));
   }
   /// Fills the lanes of the mask from adjacent entries.
-  static SliceOf<T> spread(unsigned mask, const T* entries) {
-    if constexpr (kIsWide) {
-      return _mm512_maskz_expandloadu_pd(mask, entries);
-    } else {
-      return _mm256_maskz_expandloadu_ps(mask, entries);
-    }
+  static SliceOf<T> spread(unsigned mask, const double* entries) { return _mm512_maskz_expandloadu_pd(mask, entries); }
+  static SliceOf<T> spread(unsigned mask, const float* entries) {
+    return widened<T, float>(_mm256_maskz_expandloadu_ps(mask, entries));
   }
 
-  void add_diagonal(unsigned mask, const T* entries, const T* x) {
+  void add_diagonal(unsigned mask, const auto* entries, const T* x) {
     sums += mask == kAllLanes ? whole(entries) * whole(x) : spread(mask, entries) * some(mask, x);
   }
 
+  /// Each lane has a place among the entries, whether or not it takes part.
+  void add_padded(unsigned mask, const auto* entries, const T* x) { sums += some(mask, entries) * some(mask, x); }
+
+  template <class Stored>
+  void add_image(unsigned mask, const Stored* early, const Stored* late, char shift, const T* x) {
+    // A permutation reads only the lowest bits of each lane.
+    if constexpr (sizeof(Stored) == 8) {
+      const __m512i lanes = _mm512_add_epi64(_mm512_set1_epi8(shift), _mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7));
+      sums += _mm512_maskz_permutex2var_pd(mask, _mm512_loadu_pd(early), lanes, _mm512_loadu_pd(late)) * some(mask, x);
+    } else {
+      const __m256i lanes = _mm256_add_epi32(_mm256_set1_epi8(shift), _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7));
+      const __m256 image = _mm256_maskz_permutex2var_ps(mask, _mm256_loadu_ps(early), lanes, _mm256_loadu_ps(late));
+      sums += widened<T, float>(image) * some(mask, x);
+    }
+  }
+
   template <class Column, bool kIsInterior>
-  void add_columns(unsigned mask, const T* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
+  void add_columns(unsigned mask, const auto* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
     // Eight loads are quicker than a gather instruction. The spare ones read the next step's columns.
     const auto at = [&](int lane) { return x.from(origin, column_at<Column>(columns, lane)); };
     const SliceOf<T> found{at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7)};
     if (mask == kAllLanes) {
       sums += whole(entries) * found;
-    } else if constexpr (kIsWide) {
+    } else if constexpr (sizeof(T) == 8) {
       sums += spread(mask, entries) * _mm512_maskz_expand_pd(mask, found);
     } else {
       sums += spread(mask, entries) * _mm256_maskz_expand_ps(mask, found);
@@ -86,7 +104,7 @@ struct RowSums {
 
 template <class T>
 struct RowSums {
-  void add_diagonal(unsigned mask, const T* entries, const T* x) {
+  void add_diagonal(unsigned mask, const auto* entries, const T* x) {
     if (mask == kAllLanes) {
       for (int lane = 0; lane < kSliceRows; ++lane) sums[lane] += entries[lane] * x[lane];
       return;
@@ -95,7 +113,7 @@ struct RowSums {
   }
 
   template <class Column, bool kIsInterior>
-  void add_columns(unsigned mask, const T* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
+  void add_columns(unsigned mask, const auto* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
     const auto term = [&](int entry) { return entries[entry] * x.from(origin, column_at<Column>(columns, entry)); };
     if (mask == kAllLanes) {
       for (int lane = 0; lane < kSliceRows; ++lane) sums[lane] += term(lane);
@@ -104,8 +122,83 @@ struct RowSums {
     for (int entry = 0; mask != 0; mask &= mask - 1) sums[__builtin_ctz(mask)] += term(entry++);
   }
 
+  void add_padded(unsigned mask, const auto* entries, const T* x) {
+    for (int lane = 0; lane < kSliceRows; ++lane) {
+      if (mask >> lane & 1) sums[lane] += entries[lane] * x[lane];
+    }
+  }
+
+  void add_image(unsigned mask, const auto* early, const auto* late, int shift, const T* x) {
+    for (int lane = 0, at = shift; lane < kSliceRows; ++lane, ++at) {
+      if (mask >> lane & 1) sums[lane] += (at < kSliceRows ? early[at] : late[at - kSliceRows]) * x[lane];
+    }
+  }
+
   T sums[kSliceRows] = {};
 };
+
+#endif
+
+#if defined(__AVX2__) && !defined(__AVX512BW__)
+
+/// For each four bits of a mask, the lanes as AVX2 wants them.
+template <class Lane>
+struct LaneMasks {
+  constexpr LaneMasks() {
+    for (int lane = 0; lane < 64; ++lane) lanes[lane] = -(lane / 4 >> lane % 4 & 1);
+  }
+  alignas(32) Lane lanes[64] = {};
+};
+template <class Lane>
+constexpr LaneMasks<Lane> kLaneMasks;
+
+/// `RowSums` for the table of diagonals alone, in two halves. A product outside the mask becomes +0.
+template <class T>
+struct PaddedSums {
+  using Lane = std::conditional_t<sizeof(T) == 8, int64_t, int32_t>;
+  using Half = Vector<T, 4 * sizeof(T)>;
+  using Lanes = Vector<Lane, sizeof(Half)>;
+
+  static Lanes lanes_of(unsigned four) { return *reinterpret_cast<const Lanes*>(kLaneMasks<Lane>.lanes + 4 * four); }
+  static Half half_of(const double* from) { return _mm256_loadu_pd(from); }
+  static Half half_of(const float* from) {
+    if constexpr (sizeof(T) == 8) {
+      return _mm256_cvtps_pd(_mm_loadu_ps(from));
+    } else {
+      return _mm_loadu_ps(from);
+    }
+  }
+  void add(int half, unsigned four, Half entries, const T* x) {
+    const Lanes lanes = lanes_of(four);
+    if constexpr (sizeof(T) == 8) {
+      sums[half] += (Half)(lanes & (Lanes)(entries * _mm256_maskload_pd(x + 4 * half, (__m256i)lanes)));
+    } else {
+      sums[half] += (Half)(lanes & (Lanes)(entries * _mm_maskload_ps(x + 4 * half, (__m128i)lanes)));
+    }
+  }
+
+  void add_padded(unsigned mask, const auto* entries, const T* x) {
+    add(0, mask & 15, half_of(entries), x), add(1, mask >> 4, half_of(entries + 4), x);
+  }
+
+  void add_image(unsigned mask, const auto* early, const auto* late, int shift, const T* x) {
+    // Only one half lies in both slices.
+    const auto* const across = early + 4 + shift % 4;
+    const Half joined = lanes_of(15 >> shift % 4) < 0 ? half_of(across) : half_of(late - 4 + shift % 4);
+    if (shift < 4) {
+      add(0, mask & 15, half_of(early + shift), x), add(1, mask >> 4, joined, x);
+    } else {
+      add(0, mask & 15, joined, x), add(1, mask >> 4, half_of(late + shift - 4), x);
+    }
+  }
+
+  Half sums[2] = {};
+};
+
+#else
+
+template <class T>
+using PaddedSums = RowSums<T>;
 
 #endif
 
@@ -113,7 +206,7 @@ struct RowSums {
 inline void prefetch_entries(const void* entries) { __builtin_prefetch(static_cast<const char*>(entries) + 2048); }
 
 template <class T, bool kIsInterior>
-[[gnu::always_inline]] inline RowSums<T> sum_diagonals(const Slice& slice, const T* entries, const int32_t* words,
+[[gnu::always_inline]] inline RowSums<T> sum_diagonals(const Slice& slice, const auto* entries, const int32_t* words,
                                                        Parts<T, kIsInterior> x) {
   RowSums<T> rows;
   const auto* steps = reinterpret_cast<const Diagonal*>(words);
@@ -126,8 +219,72 @@ template <class T, bool kIsInterior>
   return rows;
 }
 
+template <class T, bool kIsInterior>
+[[gnu::always_inline]] inline PaddedSums<T> sum_mirrored(const Slice& slice, const auto* table, const int32_t* words,
+                                                         int64_t ahead, Parts<T, kIsInterior> x) {
+  const int64_t width = x.product.mirror_vectors * kSliceRows;
+  PaddedSums<T> rows;
+  const T* const near = x.at(x.product.bases[1], slice.origin);
+  const auto* const own = table + (slice.first_row + kSliceRows) * x.product.mirror_vectors;
+  const auto* step = reinterpret_cast<const Diagonal*>(words);
+  const Diagonal* const end = step + slice.steps;
+  // Only the slice's own part comes from memory. Every step asks for some, so that memory never idles.
+  constexpr int64_t kBytesAhead = 4096;
+  const uint32_t pace = static_cast<uint32_t>(width * sizeof *own) / (slice.steps | 1U) + 1;
+  const char* wanted = reinterpret_cast<const char*>(own) + kBytesAhead;
+  for (; step < end && step->is_image; ++step) {
+    __builtin_prefetch(wanted += pace);
+    __builtin_prefetch(own + step->place + ahead);
+    rows.add_image(step->mask, own + step->place, own + step->place + width, step->shift, near + step->offset);
+  }
+  for (; step < end; ++step) {
+    __builtin_prefetch(wanted += pace);
+    rows.add_padded(step->mask, own + step->place, near + step->offset);
+  }
+  return rows;
+}
+
+/// Where some steps have no place in the table, as those that read another worker's part of the vector.
+template <class T, class Stored, bool kIsInterior>
+PaddedSums<T> sum_partly_mirrored(const Slice& slice, const Stored* table, const Stored* others, const int32_t* words,
+                                  Parts<T, kIsInterior> x) {
+  const int64_t width = x.product.mirror_vectors * kSliceRows;
+  const Stored* const own = table + (slice.first_row + kSliceRows) * x.product.mirror_vectors;
+  const auto* steps = reinterpret_cast<const Diagonal*>(words);
+  PaddedSums<T> rows;
+  for (const Diagonal *step = steps, *end = steps + slice.steps; step < end; ++step) {
+    const T* const near = x.at(x.product.bases[kIsInterior ? 1 : step->part], int64_t{slice.origin} + step->offset);
+    const Stored* const entries = step->place == Diagonal::kNoPlace ? others : own + step->place;
+    prefetch_entries(entries);
+    if (step->is_image) {
+      rows.add_image(step->mask, entries, entries + width, step->shift, near);
+    } else if (step->place != Diagonal::kNoPlace || step->mask == kAllLanes) {
+      rows.add_padded(step->mask, entries, near);
+    } else {
+      Stored lanes[kSliceRows] = {};
+      for (int lane = 0, next = 0; lane < kSliceRows; ++lane) {
+        if (step->mask >> lane & 1) lanes[lane] = entries[next++];
+      }
+      rows.add_padded(step->mask, lanes, near);
+    }
+    if (step->place == Diagonal::kNoPlace) others += __builtin_popcount(step->mask);
+  }
+  return rows;
+}
+
+template <class T>
+[[gnu::always_inline]] inline void write_adjacent(T* out, int64_t rows, const auto found) {
+  if (rows >= kSliceRows) [[likely]] {
+    __builtin_memcpy(out, &found.sums, sizeof found.sums);
+  } else {
+    T all[kSliceRows];
+    __builtin_memcpy(all, &found.sums, sizeof all);
+    for (int64_t row = 0; row < rows; ++row) out[row] = all[row];
+  }
+}
+
 /// The steps of a slice of columns that are still to come. Step `i` has each row's entry `i`.
-template <class Column, class T, bool kIsInterior>
+template <class Column, class T, class Stored, bool kIsInterior>
 struct ColumnSteps {
   [[gnu::always_inline]] RowSums<T> sum_next(int64_t steps) {
     RowSums<T> rows;
@@ -140,7 +297,7 @@ struct ColumnSteps {
     return rows;
   }
 
-  const T* entries;
+  const Stored* entries;
   const uint8_t* mask;
   const char* columns;
   int32_t origin;
@@ -161,13 +318,13 @@ template <class T>
   return rows;
 }
 
-template <class Column, class T, bool kIsInterior>
-[[gnu::always_inline]] inline RowSums<T> sum_columns(const Slice& slice, const T* entries, const int32_t* words,
+template <class Column, class T, class Stored, bool kIsInterior>
+[[gnu::always_inline]] inline RowSums<T> sum_columns(const Slice& slice, const Stored* entries, const int32_t* words,
                                                      Parts<T, kIsInterior> x) {
   const auto steps = [&] {
-    return ColumnSteps<Column, T, kIsInterior>{entries, reinterpret_cast<const uint8_t*>(words),
-                                               reinterpret_cast<const char*>(words + (slice.steps + 3) / 4),
-                                               slice.origin, x};
+    return ColumnSteps<Column, T, Stored, kIsInterior>{entries, reinterpret_cast<const uint8_t*>(words),
+                                                       reinterpret_cast<const char*>(words + (slice.steps + 3) / 4),
+                                                       slice.origin, x};
   };
   if (slice.steps > kFirstLeafOfAHub) [[unlikely]]
     return sum_hubs<T>(slice.steps, steps());
@@ -175,7 +332,7 @@ template <class Column, class T, bool kIsInterior>
 }
 
 template <class T, bool kIsInterior>
-RowSums<T> sum_rows_apart(const Slice& slice, const T* entries, const int32_t* words, Parts<T, kIsInterior> x) {
+RowSums<T> sum_rows_apart(const Slice& slice, const auto* entries, const int32_t* words, Parts<T, kIsInterior> x) {
   RowSums<T> rows;
   const int32_t* column = words + kSliceRows;
   for (int64_t lane = 0; lane < kSliceRows; ++lane) {
@@ -187,22 +344,30 @@ RowSums<T> sum_rows_apart(const Slice& slice, const T* entries, const int32_t* w
   return rows;
 }
 
-template <class T, bool kIsInterior>
-void multiply_slices(const PackedProduct& given) {
+template <class T, class Stored, bool kIsInterior>
+void multiply_stored(const PackedProduct& given) {
   const PackedProduct product = given;  // No store can change a copy.
   const Parts<T, kIsInterior> x{product};
+  // Images are fetched some whole slices ahead.
+  const int64_t width = product.mirror_vectors * kSliceRows, ahead = width > 0 ? (256 / width + 1) * width : 0;
   for (const Slice* slice = product.slices; slice < product.slices + product.count; ++slice) {
     T* out = static_cast<T*>(product.out) + slice->first_row;
-    const T* entries = static_cast<const T*>(product.entries) + slice->first_entry;
+    const int32_t place = product.places[slice - product.slices];
+    const auto* entries = static_cast<const Stored*>(product.entries);
     const int32_t* words = product.words + slice->first_word;
     const int64_t rows = product.rows - slice->first_row;
+    if (place == EntriesHeader::kMirrored) {
+      write_adjacent(out, rows, sum_mirrored(*slice, entries, words, ahead, x));
+      continue;
+    }
+    if (place > EntriesHeader::kMirrored) {
+      const Stored* const others = entries + (place - EntriesHeader::kMirrored);
+      write_adjacent(out, rows, sum_partly_mirrored(*slice, entries, others, words, x));
+      continue;
+    }
+    entries += place;
     if (slice->kind == Slice::Kind::diagonals) {
-      const RowSums<T> found = sum_diagonals(*slice, entries, words, x);
-      if (rows >= kSliceRows) {
-        __builtin_memcpy(out, &found.sums, sizeof found.sums);
-      } else {
-        for (int64_t row = 0; row < rows; ++row) out[row] = found.sums[row];
-      }
+      write_adjacent(out, rows, sum_diagonals(*slice, entries, words, x));
       continue;
     }
     const SliceRows& lanes = *reinterpret_cast<const SliceRows*>(words);
@@ -214,6 +379,11 @@ void multiply_slices(const PackedProduct& given) {
       if (lanes.past_first[lane] < rows) out[lanes.past_first[lane]] = found.sums[lane];
     }
   }
+}
+
+template <class T, bool kIsInterior>
+void multiply_slices(const PackedProduct& product) {
+  (product.are_narrow ? multiply_stored<T, float, kIsInterior> : multiply_stored<T, T, kIsInterior>)(product);
 }
 
 inline SlicesLoop find_slices(DType dtype, bool interior) {

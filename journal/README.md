@@ -156,6 +156,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [one-restart.md](one-restart.md) | Keeping the plan and the ranks through a loss, using notice, and why a restart silenced sound workers |
 | [admission.md](admission.md) | Runs claim cores and wait for them; a busy cluster's widths go by timings and caches |
 | [spares.md](spares.md) | A spare by default, and leaving slow machines that come and go |
+| [lagging-machines.md](lagging-machines.md) | Measuring each machine's speed, and cutting or leaving out by it |
 | [one-choice.md](one-choice.md) | The scheduler's layers, one answer to "where next?", and moves that reserve their workers |
 | [adoption.md](adoption.md) | Attempts that outlive their scheduler |
 | [handover.md](handover.md) | A scheduler that is cut from its workers, and repair that tells the truth |

@@ -10,6 +10,11 @@ namespace {
 /// The runs of one graph differ in their trips.
 constexpr double kTimesTheLastRun = 3;
 
+/// Where links are the limit, larger pieces only load some of them more. An exchange costs far more than predicted.
+bool goes_by_pieces(const partition::Prediction& time) {
+  return time.is_work_sure && time.limit != partition::Limit::bandwidth && time.limit != partition::Limit::messages;
+}
+
 }  // namespace
 
 /// Such a plan serves hardly more than one run, and its workers have none of the inputs that others may hold.
@@ -24,9 +29,10 @@ bool Chooser::repays_own_cuts(const Offer& offer, const PlanPtr& even, double ga
 }
 
 std::optional<Choice> Chooser::cut_to_lags(const Offer& offer, const Workers& workers, const PlanPtr& even) const {
-  if (!want_.heeds_lags || !placement_.has_lags() || planner_.recuts.is_futile || offer.expected == nullptr ||
-      offer.expected->work_by_rank.empty())
+  if (!want_.heeds_lags || !placement_.has_lags() || planner_.recuts.is_futile || offer.expected == nullptr)
     return std::nullopt;
+  const partition::Prediction& time = even ? even->placement.chosen.prediction : *offer.expected;
+  if (!goes_by_pieces(time)) return std::nullopt;
   // Beside other runs, its workers' pace is theirs to tell.
   const auto is_shared = [&](const Worker* one) {
     return one->assignments.size() > one->assignments.count(record_.id);
@@ -34,7 +40,6 @@ std::optional<Choice> Chooser::cut_to_lags(const Offer& offer, const Workers& wo
   if (std::ranges::any_of(workers, is_shared)) return std::nullopt;
 
   const auto lag = [](const Worker* worker) { return worker->machine->lag.times(); };
-  const partition::Prediction& time = even ? even->placement.chosen.prediction : *offer.expected;
   const double as_it_is = even ? iteration_on(context_.pool, {even, teams_as_planned(*even, workers)})
                                : iteration_with(time, lag(std::ranges::max(workers, {}, lag)));
   Workers chosen = by_pace(context_.pool, workers, /*may_leave_out=*/!planner_.chose_its_width());

@@ -9,7 +9,7 @@ namespace loomsplit::coordinator {
 constexpr Duration kShortestStint = std::chrono::seconds(3);
 constexpr double kRestartSeconds = 0.5;
 /// A run whose trips are a guess is taken to last so long, and beyond that for twice its age.
-constexpr double kLeastLikelySeconds = 15;
+constexpr double kLeastLikelySeconds = 25;
 
 /// How many times longer it takes on workers that have so many other runs.
 double crowding(const partition::Prediction& prediction, size_t sharers);

@@ -11,7 +11,7 @@ constexpr double kLeastGain = 0.2;
 /// A lag says nothing of a later time.
 constexpr double kMostSecondsForeseen = 300;
 /// No guess at a run's length is worth giving up more work for.
-constexpr double kMostSecondsRedone = 10;
+constexpr double kMostSecondsRedone = 10, kSecondsOfYouth = 15;
 /// The time that a state takes to travel is a hopeful guess.
 constexpr double kDoubtOfTravel = 2;
 constexpr double kMostOfTheTimeCompiling = 0.1;
@@ -59,7 +59,7 @@ std::optional<Stint::Way> Stint::way_to(double time, const partition::Prediction
   const double iterating = lags_.iteration() / mean_iteration();
   const double redoing =
       starting + fares.unsaved * std::min(1.0, std::max(time * iterating, 1 - (1 - time) * iterating));
-  const bool is_young = record().seconds.execute < kLeastLikelySeconds;
+  const bool is_young = record().seconds.execute < kSecondsOfYouth;
   // An older run first waits until it has lost as much, so that short spells cost it at most twice what they must.
   const auto price = [&](double seconds, double travel) {
     const bool has_waited = is_young || lost_to_lags_ >= doubt * (seconds + travel);

@@ -39,6 +39,9 @@ So only the second could double by its plan. The last two can do so only if the 
 | 64, 8, 19, 100 | 6.9 | 4.5 | 648 | 480 |
 | 64, 4, 19, 300, where halos are through in time | 4.4 | 4.4 | 514 | 436 |
 
+CG on 96³ points in four namespaces of one core, by turns with 0.4.1 and MPI, six runs each: 3.2 ms (2.6 to 4.0), for 4.3 (3.7 to 4.6), with the same bits. That is **0.46 of MPI's rate** (0.32 to 0.65), for 0.37 (0.27 to 0.47).
+The aim is 0.8, with two cores each, which wasn't timed. The new build has other changes too, and the machine was busy.
+
 ## On 64 machines
 
 One run each of `bench.wide --clusters 64x4`, in ms an iteration. The new build also has forecasts and woven passes, so these aren't the gains of this page alone. The aim was twice 0.4.1's rate, and **all three missed it.**
@@ -50,7 +53,7 @@ One run each of `bench.wide --clusters 64x4`, in ms an iteration. The new build 
 | `hub_ranks` | 557 | 558 | 919 |
 | `drifting_charges` | 7,241 | Not run | 7,729 |
 
-Uneven pieces cost these two dearly. With paces of 1 to 0.25 in `rehearse`, the busiest machine sent 16.0 MB for 11.5 in `hub_ranks`, and 60 for 21 in `drifting_charges`.
+Uneven pieces cost these two dearly, so such plans now keep even ones, which hasn't run there. With paces of 1 to 0.25 in `rehearse`, the busiest machine sent 16.0 MB for 11.5 in `hub_ranks`, and 60 for 21 in `drifting_charges`.
 
 In the main job's timeline, an iteration took 107 ms on average, and the machine with the longest pass computed for 94 of them. A hub sends its machines the true `beta` a hop before the leader's verdict, which is 45 needless packets.
 

@@ -89,6 +89,13 @@ A GNN on 10 million edges, with 64 features, took 24 s as three workers and 6.9 
 
 The GNN and decoding at batch 16 now get a team. Batch 1 keeps its separate workers, which were quicker. By `explain` on 4 and on 32 cores, none of 39 other benchmarks changes its choice or its prediction.
 
+Seconds of a steady call by default, in three turns on three cores of an overloaded machine:
+
+| | Before | Now | OpenMP |
+| --- | --- | --- | --- |
+| The GNN on 3 million edges | 6.8, 6.2, 5.4 | 2.2, 1.4, 1.3 | 1.9, 2.0, 1.3 |
+| A Llama of 3 layers in `bfloat16`, at batch 16 | 3.7, 2.8, 3.1 | 3.1, 2.6, 2.3 | |
+
 ## Patterns that the run computes
 
 Graphs with algebraic multigrid keep their teams: see [multigrid.md](multigrid.md#a-team-or-separate-workers).

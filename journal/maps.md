@@ -40,4 +40,6 @@ If anything fails, the plain kernels run that part again, so the same row fails 
 
 Lookups take 11 of the 30, and generated loops 18. `argmin` and sums of booleans are `int64`, so those loops have 8 lanes.
 
+On three cores of an overloaded machine, 1,536 frames took 0.32, 0.17 and 0.20 s, by turns with 1.36, 0.81 and 0.72 before, and 0.29, 0.24 and 0.21 in scalar C++. **That misses the target of three times its rate.**
+
 **Next.** Three times scalar C++ needs both fusion and frames side by side, so that a lookup moves a whole vector: `vmap` over 16 rows within the map, with that axis last.

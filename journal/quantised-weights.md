@@ -20,6 +20,18 @@ One core of a busy EPYC, with 2,048 weights in a row and the weights in memory, 
 | --- | --- | --- | --- | --- |
 | Billions of products a second | 78 | 113 | 169 | 180 |
 
+Seconds of a beam search with a Llama of 3 layers, in three turns on three cores of an overloaded machine. The figures before also had the earlier choice of teams.
+
+| | Batch 1 | Batch 16 |
+| --- | --- | --- |
+| PyTorch, whose products are of bytes | 0.34, 0.18, 0.22 | 1.02, 0.99, 0.91 |
+| Bytes | 0.24, 0.19, 0.16; once 0.90 before | 0.97, 0.76, 0.94 |
+| Floats, before | 0.59, 0.42, 0.31 | 3.3, 3.0, 2.8 |
+| Floats | 0.49, 0.23, 0.26 | 2.5, 2.2, 2.7 |
+| Scaled, once | 0.33; 0.57 before | |
+
+**The targets of 2 and 1.2 times PyTorch's rate are missed:** by medians, bytes make 1.2 and 1.05.
+
 ## Next
 
 - Scales for groups of columns, and weights of 4 bits, are still stored wide.

@@ -27,6 +27,8 @@ The last was a cliff. That try halves the room, and then the output layer alone 
 
 48 square layers of 2,048 on 1,024 rows fell from 1.4 GiB to 351 MiB, of which 200 are weights.
 
+The run then succeeded on those workers, and the fullest held 787 MiB at its peak.
+
 **The target of 1.5 is missed here: this is 1.59.** What lies beside the weights doesn't grow with the depth.
 
 ## Next

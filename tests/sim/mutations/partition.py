@@ -172,6 +172,8 @@ BY_PROMISE = {
             "in_region[node.region] |= members;": ""}),
     ],
     "bounded_memory": [
+        Mutant("replies_take_no_room", "partition/lower/replies.cpp", {
+            "frame.tasks[*cause].invites.push_back(id);": ""}, "arrays"),
         Mutant("one_live_instance", "partition/lower/memory.cpp", {
             "if (region == kRootRegion) return 1;": "return 1;"}),
     ],

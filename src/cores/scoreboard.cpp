@@ -1,5 +1,6 @@
 #include "cores/scoreboard.h"
 
+#include <sched.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -29,6 +30,7 @@ struct Scoreboard::Memory {
     std::atomic<uint32_t> threads;
     std::atomic<Instant> until;
   } teams[kPlaces];
+  std::atomic<uint32_t> lessee_plus_one[CPU_SETSIZE];
   Ledger reads;
 };
 
@@ -76,6 +78,21 @@ uint32_t Scoreboard::threads_in_teams(Instant now) const {
   uint32_t all = 0;
   for (const auto& [threads, until] : memory_->teams) all += now < until.load() ? threads.load() : 0;
   return all;
+}
+
+bool Scoreboard::lease(uint32_t core, Instant lapsed_by) const {
+  std::atomic<uint32_t>& lessee = memory_->lessee_plus_one[core];
+  uint32_t found = lessee;
+  if (found == place_ + 1) return true;  // This worker's last process had it.
+  if (found != 0 && memory_->teams[(found - 1) % kPlaces].until.load() >= lapsed_by) return false;
+  return lessee.compare_exchange_strong(found, place_ + 1);
+}
+
+bool Scoreboard::has_lease(uint32_t core) const { return memory_->lessee_plus_one[core] == place_ + 1; }
+
+void Scoreboard::end_lease(uint32_t core) const {
+  uint32_t own = place_ + 1;
+  memory_->lessee_plus_one[core].compare_exchange_strong(own, 0);
 }
 
 bool Scoreboard::core_is_wanted() {

@@ -67,6 +67,11 @@ class Scoreboard {
   /// This worker's team would keep so many threads busy.
   void note_team(uint32_t threads, Instant until) const;
   uint32_t threads_in_teams(Instant now) const;
+  /// Makes a core its team's own, unless another has it. The core of a team whose wish had lapsed by `lapsed_by`
+  /// counts as free. Cores are numbered among those of the machine.
+  bool lease(uint32_t core, Instant lapsed_by) const;
+  bool has_lease(uint32_t core) const;
+  void end_lease(uint32_t core) const;
 
  private:
   struct Memory;

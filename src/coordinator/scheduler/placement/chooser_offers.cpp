@@ -25,7 +25,7 @@ double interruption(PlacementContext& context, uint32_t machines) {
 /// How many times longer it takes while all of its machine's other cores have runs like it. Their data may fit the
 /// caches only if few run at once. Timings can't show that, since any width is slow beside runs that overflow them.
 double crowding_of_caches(const Forecast& forecast, uint32_t width) {
-  constexpr double kBearableOverflow = 2, kSlowdown = 2;
+  constexpr double kBearableOverflow = 2, kMostSlowdown = 6;
   double bytes = kNever;
   const partition::Target* machine = nullptr;
   for (const partition::Candidate& candidate : forecast.candidates) {
@@ -38,7 +38,8 @@ double crowding_of_caches(const Forecast& forecast, uint32_t width) {
   const partition::MachineSpeed speed = machine->speed_of(0);
   const double cores = std::min(speed.cores, machine->workers_on(0));
   const double caches = speed.shared_cache_bytes + cores * speed.core_cache_bytes;
-  return bytes <= caches && bytes * cores / width > kBearableOverflow * caches ? kSlowdown : 1;
+  if (bytes > caches) return 1;
+  return std::clamp(bytes * cores / width / (kBearableOverflow * caches), 1.0, kMostSlowdown);
 }
 
 }  // namespace

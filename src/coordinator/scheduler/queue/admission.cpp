@@ -188,6 +188,8 @@ void Admission::tick() {
   const Placement placement = survey();
   if (make_way(running, placement) || now < moved_ + kBetweenMoves) return;
   const auto moves = [&](Run* run) {
+    // It should end soon, and a move would heed none of the others' claims.
+    if (context_.slots.has_claim(run->record().id) && context_.slots.claimants() > 1) return false;
     std::vector<Worker*> trusted = context_.pool.usable(now, run->record().id);
     const auto is_on_probation = [&](const Worker* worker) {
       return context_.pool.evidence().is_on_probation(worker->hello.machine, now) &&

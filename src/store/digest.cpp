@@ -1,6 +1,6 @@
 #include "store/digest.h"
 
-#include <openssl/sha.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
@@ -13,8 +13,10 @@ namespace loomsplit::store {
 
 Digest digest_of(ByteView bytes) {
   const net::OpenSslGuard guard;
+  // Looking it up takes longer than hashing a small chunk.
+  static const EVP_MD* const kSha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   Digest digest;
-  ensure(SHA256(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(), digest.data()), "SHA-256 failed");
+  ensure(EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, kSha256, nullptr) == 1, "SHA-256 failed");
   return digest;
 }
 

@@ -19,6 +19,12 @@ Bytes text_of(const Label& label) {
   return fmt::format("{}{}\n", text, to_hex(digest_of(text)));
 }
 
+Disk disk_labelled(const Bytes& text) {
+  Label label;
+  std::istringstream(text.substr(std::min(text.size(), kHeading.size()))) >> label.cluster >> label.store >> label.mark;
+  return text == text_of(label) ? Disk{Disk::labelled, label} : Disk{Disk::illegible};
+}
+
 }  // namespace
 
 bool has_store(const fs::path& directory) {
@@ -44,9 +50,10 @@ Disk examine_disk(const fs::path& directory) {
     if (error.error_number == ENOENT) return {has_store(directory) ? Disk::unlabelled : Disk::empty};
     if (error.error_number != EIO) throw;
   }
-  Label label;
-  std::istringstream(text.substr(std::min(text.size(), kHeading.size()))) >> label.cluster >> label.store >> label.mark;
-  return text == text_of(label) ? Disk{Disk::labelled, label} : Disk{Disk::illegible};
+  // It is read before and after every write, and seldom changes.
+  thread_local std::pair<Bytes, Disk> last{"", {Disk::illegible}};
+  if (text != last.first) last = {text, disk_labelled(text)};
+  return last.second;
 }
 
 void write_label(const fs::path& directory, const Label& label) {

@@ -110,6 +110,31 @@ TEST(Cores, AGraphsLastRunsTellWhetherItIsShort) {
   }
 }
 
+TEST(Cores, RunsOfAGraphThatIsAlwaysShortTakeNoSlotUntilTheyStay) {
+  World world(1);
+  const auto executing_of = [&](int count) {
+    std::vector<RunId> runs(count);
+    for (RunId& run : runs) run = world.submit(taking(0.01, "ann"));
+    std::erase_if(runs, [&](RunId run) { return !world.executing(run) && (world.ask(call::Cancel{run}), true); });
+    return runs;
+  };
+  for (int round = 0; round < 3; ++round) {
+    const std::vector<RunId> runs = executing_of(5);
+    EXPECT_THAT(runs, SizeIs(3));
+    for (const RunId run : runs) finish_after(world, run, 10ms);
+  }
+  const std::vector<RunId> runs = executing_of(40);
+  EXPECT_THAT(runs, SizeIs(32));
+  for (const RunId run : runs) finish_after(world, run, 1ms);
+
+  const std::vector<RunId> staying = executing_of(4);
+  world.pass(1s);
+  EXPECT_THAT(executing_of(1), SizeIs(0));
+  finish_after(world, staying.front(), 1s);
+  for (const RunId run : std::span(staying).subspan(1)) world.ask(call::Cancel{run});
+  EXPECT_THAT(executing_of(5), SizeIs(3));
+}
+
 /// Twelve users submit again and again to eight cores. Gives the width of most runs in the end.
 size_t width_when_busy(World& world, const std::map<size_t, Duration>& takes) {
   std::map<RunId, Duration> running;

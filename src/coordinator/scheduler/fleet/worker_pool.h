@@ -44,6 +44,7 @@ struct CoreClaim {
   Instant since;
   Instant until = Instant::min();  ///< A run that is still there by then is taken to stay.
   const std::string* user = nullptr;
+  bool is_fleeting = false;  ///< Its graph's last runs were all short, so until then it takes no slot.
 };
 
 struct Assignment {

@@ -56,6 +56,13 @@ size_t Claims::staying_on(const Worker& worker, std::optional<RunId> apart_from)
   });
 }
 
+uint32_t Claims::fleeting_on(const Worker& worker) const {
+  return std::ranges::count_if(worker.assignments, [&](const auto& entry) {
+    const Assignment& assignment = entry.second;
+    return assignment.cores.is_fleeting && !assignment.express && now_ < assignment.cores.until;
+  });
+}
+
 void Claims::keep_unclaimed(std::vector<Worker*>& workers, const CoreNeed& need,
                             const std::function<bool(const Worker&)>& is_reserved) const {
   const auto taken = [&](const Worker* worker) { return is_reserved(*worker) ? 1 : on(*worker, need); };

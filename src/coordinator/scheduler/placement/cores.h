@@ -34,6 +34,8 @@ class Claims {
   double on(const Worker& worker, const CoreNeed& need) const;
   /// The runs that aren't expected to leave it soon.
   size_t staying_on(const Worker& worker, std::optional<RunId> apart_from = {}) const;
+  /// Those that will be gone in a moment, and mostly wait for commits and the store.
+  uint32_t fleeting_on(const Worker& worker) const;
   /// Drops those whose cores are claimed, or that are reserved. A machine that has more workers than cores keeps no
   /// more than it has cores left. They come machine by machine.
   void keep_unclaimed(std::vector<Worker*>& workers, const CoreNeed& need,

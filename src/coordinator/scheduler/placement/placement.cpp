@@ -9,6 +9,9 @@
 namespace loomsplit::coordinator {
 namespace {
 
+/// On one worker. The more short runs are under way, the more of them share each commit.
+constexpr uint32_t kMostWithFleetingRuns = 32;
+
 /// Of one machine.
 struct Packing {
   std::vector<Worker*> taken;
@@ -363,7 +366,9 @@ bool Placement::fits(const Worker& worker, uint64_t bytes, SlotClass slot_class,
                      uint64_t freed_bytes) const {
   if (worker.planned_bytes() - freed_bytes + reserved.held_back_bytes + bytes > worker.hello.memory_bytes) return false;
   if (slot_class == SlotClass::express) return worker.slots_taken(true) == 0;
-  return slot_class == SlotClass::restart || worker.slots_taken(false) + (reserved.slot ? 1 : 0) < runs_per_worker_;
+  const uint32_t taken = worker.slots_taken(false) + (reserved.slot ? 1 : 0);
+  if (slot_class == SlotClass::restart || taken < runs_per_worker_) return true;
+  return claims_ && taken < kMostWithFleetingRuns && taken - claims_->fleeting_on(worker) < runs_per_worker_;
 }
 
 bool Placement::has_room_for(const Demand& demand, SlotClass slot_class) const {

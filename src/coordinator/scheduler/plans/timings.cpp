@@ -13,6 +13,7 @@ constexpr double kHopeForTheUntried = 0.8;
 constexpr double kWeightOfARun = 0.25;
 /// One run that was held up counts as no more than so many times the last.
 constexpr double kMostGrowth = 2;
+constexpr uint64_t kShortOnesTrusted = 8;
 
 /// The first few runs of a plan also link it and touch fresh memory, so a far quicker one counts nearly in full.
 double steadied(double mean, double sample) {
@@ -24,6 +25,7 @@ double steadied(double mean, double sample) {
 void Timings::note(const partition::PlacementOption& placement, const Run& run, Instant now) {
   constexpr double kLeastWork = 1e-3;
   work_ = std::max(kLeastWork, std::min(run.work, kMostGrowth * work_));
+  short_in_a_row_ = run.was_short ? short_in_a_row_ + 1 : 0;
   const auto iterations = static_cast<double>(std::max<uint64_t>(run.iterations, 1));
   iterations_ = iterations_ > 0 ? std::lerp(iterations_, iterations, kWeightOfARun) : iterations;
   std::erase_if(paces_, [&](const auto& entry) { return now - entry.second.at > kRememberedFor; });
@@ -32,6 +34,8 @@ void Timings::note(const partition::PlacementOption& placement, const Run& run, 
   const double iteration = run.seconds / iterations;
   pace = {pace.iteration > 0 ? steadied(pace.iteration, iteration) : iteration, placement.prediction.executing, now};
 }
+
+bool Timings::is_always_short() const { return short_in_a_row_ >= kShortOnesTrusted; }
 
 std::optional<double> Timings::seconds(const partition::Prediction& predicted, uint32_t workers, uint32_t machines,
                                        Instant now) const {

@@ -18,11 +18,14 @@ class Timings {
     double work = 0;     ///< Of all its cores together.
     uint64_t iterations = 0;
     bool had_own_cores = false;
+    bool was_short = false;
   };
 
   void note(const partition::PlacementOption& placement, const Run& run, Instant now);
   /// Where runs differ, it is near the least.
   double work() const { return work_; }
+  /// One short run may be a trial of a graph whose others take hours.
+  bool is_always_short() const;
   /// A placement that hasn't been timed lately is hoped to keep to its prediction as well as any has, and so gets a
   /// try.
   std::optional<double> seconds(const partition::Prediction& predicted, uint32_t workers, uint32_t machines,
@@ -38,6 +41,7 @@ class Timings {
   std::map<std::pair<uint32_t, uint32_t>, Pace> paces_;  ///< By workers and machines.
   double iterations_ = 0;
   double work_ = HUGE_VAL;
+  uint64_t short_in_a_row_ = 0;
 };
 
 }  // namespace loomsplit::coordinator

@@ -321,7 +321,7 @@ void Run::note_timing() const {
   };
   planner_->note_timing(attempt().plan().placement.chosen,
                         {to_seconds(stint()), attempt().computed_seconds(), attempt().reading().all_iterations,
-                         std::ranges::none_of(crew(), is_shared)});
+                         std::ranges::none_of(crew(), is_shared), is_short(attempt().computed_seconds())});
 }
 
 void Run::use_plan(const PlanPtr& plan, std::vector<Team> teams) {

@@ -115,7 +115,9 @@ TEST(Cores, RunsOfAGraphThatIsAlwaysShortTakeNoSlotUntilTheyStay) {
   const auto executing_of = [&](int count) {
     std::vector<RunId> runs(count);
     for (RunId& run : runs) run = world.submit(taking(0.01, "ann"));
-    std::erase_if(runs, [&](RunId run) { return !world.executing(run) && (world.ask(call::Cancel{run}), true); });
+    const auto queued = std::ranges::stable_partition(runs, [&](RunId run) { return world.executing(run); });
+    for (const RunId run : queued) world.ask(call::Cancel{run});
+    runs.erase(queued.begin(), queued.end());
     return runs;
   };
   for (int round = 0; round < 3; ++round) {
@@ -124,7 +126,7 @@ TEST(Cores, RunsOfAGraphThatIsAlwaysShortTakeNoSlotUntilTheyStay) {
     for (const RunId run : runs) finish_after(world, run, 10ms);
   }
   const std::vector<RunId> runs = executing_of(40);
-  EXPECT_THAT(runs, SizeIs(32));
+  EXPECT_THAT(runs, SizeIs(16));
   for (const RunId run : runs) finish_after(world, run, 1ms);
 
   const std::vector<RunId> staying = executing_of(4);
@@ -166,6 +168,22 @@ TEST(Cores, ABusyClusterFindsTheWidthThatWastesLeastAndAnIdleOneGivesTheQuickest
     EXPECT_EQ(width_when_busy(world, takes), best);
     world.pass(8s);
     EXPECT_THAT(world.crew(world.submit(taking(1, "ann", 8))), SizeIs(8));
+  }
+}
+
+TEST(Cores, NoWidthIsTriedThatWouldOverflowTheCachesManyTimes) {
+  World world(32);
+  Job job = taking(1, "ann", 32);
+  job.bytes = 20 << 20;
+  std::vector<RunId> runs;
+  for (int user = 0; user < 40; ++user) {
+    job.user = std::to_string(user);
+    runs.push_back(world.submit(job));
+  }
+  for (const RunId run : runs) {
+    const size_t width = world.crew(run).size();
+    ASSERT_GE(width, 4);
+    finish_after(world, run, width == 4 ? 400ms : 250ms);
   }
 }
 

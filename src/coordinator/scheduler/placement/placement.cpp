@@ -9,8 +9,8 @@
 namespace loomsplit::coordinator {
 namespace {
 
-/// On one worker. The more short runs are under way, the more of them share each commit.
-constexpr uint32_t kMostWithFleetingRuns = 32;
+/// On one machine a run hardly waits, so more at once would gain nothing. Fleeting ones do, and share more commits.
+constexpr uint32_t kFewSlots = 3, kManySlots = 16;
 
 /// Of one machine.
 struct Packing {
@@ -127,11 +127,9 @@ uint64_t most_held_within(const Worker& worker, uint64_t limit) {
   return *sums.rbegin();
 }
 
-/// On one machine a run hardly waits, so more at once would gain nothing.
 uint32_t slots_for(const Policy& policy, bool several_machines) {
-  constexpr uint32_t kOnOneMachine = 3, kOnSeveral = 16;
   if (policy.runs_per_worker > 0) return policy.runs_per_worker;
-  return several_machines ? kOnSeveral : kOnOneMachine;
+  return several_machines ? kManySlots : kFewSlots;
 }
 
 }  // namespace
@@ -368,7 +366,7 @@ bool Placement::fits(const Worker& worker, uint64_t bytes, SlotClass slot_class,
   if (slot_class == SlotClass::express) return worker.slots_taken(true) == 0;
   const uint32_t taken = worker.slots_taken(false) + (reserved.slot ? 1 : 0);
   if (slot_class == SlotClass::restart || taken < runs_per_worker_) return true;
-  return claims_ && taken < kMostWithFleetingRuns && taken - claims_->fleeting_on(worker) < runs_per_worker_;
+  return claims_ && taken < kManySlots && taken - claims_->fleeting_on(worker) < runs_per_worker_;
 }
 
 bool Placement::has_room_for(const Demand& demand, SlotClass slot_class) const {

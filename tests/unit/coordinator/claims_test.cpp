@@ -134,6 +134,7 @@ TEST(Cores, RunsOfAGraphThatIsAlwaysShortTakeNoSlotUntilTheyStay) {
   EXPECT_THAT(executing_of(1), SizeIs(0));
   finish_after(world, staying.front(), 1s);
   for (const RunId run : std::span(staying).subspan(1)) world.ask(call::Cancel{run});
+  world.pass(1s);
   EXPECT_THAT(executing_of(5), SizeIs(3));
 }
 

@@ -65,6 +65,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [uneven-machines.md](uneven-machines.md) | Cuts by cores and by the model of processor, and tiles that were priced wrongly |
 | [bundles.md](bundles.md) | Exchanges among all as one value a worker, long repeats, and claims against use |
 | [partners.md](partners.md) | No packets between workers that have nothing for each other, and messages that cross once |
+| [weaves.md](weaves.md) | A pipeline's steps as one loop, so that the one pass wins on four cores |
 | [forecast-sums.md](forecast-sums.md) | Foretelling a sum to the last bit, so that CG makes one pass and waits once |
 | [sums-beside-halos.md](sums-beside-halos.md) | Hiding a Krylov method's halos behind all its sums, and control with one sum |
 | [rounds.md](rounds.md) | Computed indices, in rounds |
@@ -88,6 +89,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
 | [short-axes.md](short-axes.md) | Unrolling short axes, running chains in strips, and the limits by hand |
 | [solvers.md](solvers.md) | Ready solvers: GMRES with one pass over its basis, the default forms, and triangular sweeps |
+| [hard-systems.md](hard-systems.md) | Scaled rows, singular systems, breakdowns and bad guesses in the Krylov solvers |
 | [multigrid.md](multigrid.md) | Algebraic multigrid with static shapes, set up in the run |
 | [multigrid-divided.md](multigrid-divided.md) | Multigrid on separate workers: products in one pass and in turns, whole nodes, pages shared between sizes, and a set-up that is kept |
 | [lobpcg-guesses.md](lobpcg-guesses.md) | How `lobpcg` finds what its guess lacks, and what that costs |

@@ -9,6 +9,8 @@ import pytest
 import scipy.sparse
 
 import loomsplit as ls
+from bench.large_job import newton_pass
+from bench.wide import trace
 from loomsplit.cluster import find_program
 
 
@@ -63,6 +65,17 @@ def test_classic_cg_waits_for_one_sum_where_forecasts_hold(is_sparse, route, hop
     assert an_iteration(ls.trace(fn, trips=1), tmp_path, f"--machines 16 --workers 16 --route {route}")["hops"] < hops
 
 
+def test_a_wide_star_gets_a_forecast_since_its_predicates_share_a_packet(tmp_path):
+    graph = ls.trace(lambda trips: newton_pass(1024, 1024)(trips), trips=1)
+    assert an_iteration(graph, tmp_path, "--machines 64 --workers 64 --route 64 64")["hops"] < 3
+
+
+def test_a_forecasts_control_follows_its_sums_and_keeps_off_the_halos_links(tmp_path):
+    options = "--machines 16 --workers 16 --bandwidth 50 --route 4 4"
+    counts = an_iteration(trace("implicit_heat", 160**3), tmp_path, options)
+    assert counts["hops"] < 6.5 and counts["control"] < 2
+
+
 def test_workers_with_nothing_for_each_other_send_no_packets(tmp_path):
     def fn(trips):
         n = 1 << 16
@@ -72,6 +85,22 @@ def test_workers_with_nothing_for_each_other_send_no_packets(tmp_path):
 
     counts = an_iteration(ls.trace(fn, trips=1), tmp_path, "--machines 32 --workers 32 --spare-bytes 3000")
     assert counts["data"] == 32
+
+
+def test_the_corners_of_a_cell_share_the_packets_that_go_from_all_to_all(tmp_path):
+    def fn(trips):
+        def step(i, x):
+            cell = (ls.arange(n) + 100 * x).astype(np.int64)
+            places = [(cell + corner) % n for corner in range(8)]
+            for at in places:
+                x = x.at[at].add(0.125)
+            return ls.sin(sum(x[at] for at in places)) ** 2
+
+        return ls.fori_loop(0, trips, step, ls.random.uniform(ls.random.key(trips), (n,))).sum()
+
+    n = 1 << 16
+    counts = an_iteration(ls.trace(fn, trips=1), tmp_path, "--machines 32 --workers 32 --spare-bytes 3000")
+    assert counts["data"] < 6 * 32 * 31  # Sixteen exchanges.
 
 
 @pytest.mark.parametrize("both_ends", [False, True])

@@ -46,6 +46,7 @@ struct Prediction {
   /// By rank: its computing for each `iteration`, on cores that are all alike. Only the ratios mean much.
   std::vector<float> work_by_rank;
   bool is_work_sure = false;  ///< Those ratios depend on no data, nor on guesses at trip counts.
+  double working_bytes = 0;   ///< What all workers go through in each `iteration`, and would like to keep in caches.
 
   double total() const { return set_up + loading + executing; }
   void serialize(auto& archive) {
@@ -53,6 +54,7 @@ struct Prediction {
   }
   void serialize_unstored(auto& archive) {
     archive(loading, queueing_to_load, queueing_to_store, divides_arrays, ranks, unshared, work_by_rank, is_work_sure);
+    archive(working_bytes);
   }
 };
 

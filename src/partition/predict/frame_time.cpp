@@ -102,6 +102,7 @@ class FrameModel {
     parallel_for(parts_.size(), threads_for(tasks, kTasksAThread),
                  [&](size_t index) { working_sets[parts_[index].rank] = enrol(parts_[index]); });
     byte_times_ = hardware_.byte_times(working_sets);
+    time_.working_bytes = std::reduce(working_sets.begin(), working_sets.end());
     for (const FramePart& part : parts_) list_links(part);
     for (const FramePart& part : parts_) add_tasks(part);
     for (const FramePart& part : parts_) {

@@ -33,6 +33,7 @@ struct FrameTime {
   std::vector<Load> loads;      ///< Of one iteration, by the resources of `Hardware`.
   double instances = 1;         ///< For each iteration of the parent frame.
   double meetings = 0;          ///< Of the team that has most in an iteration.
+  double working_bytes = 0;     ///< That all workers go through again and again.
   std::vector<uint32_t> hands;  ///< By rank: the most members that share a statement.
 
   double instance() const { return first + (trips - 1) * period; }

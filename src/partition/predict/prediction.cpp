@@ -196,6 +196,7 @@ Prediction predict(const plan::Plan& plan, const Target& workers) {
   const double period = times[heaviest].instance() / times[heaviest].trips;
   if (heaviest != plan::kRootFrame) prediction.loop = plan.graph.loops[plan::loop_of(heaviest)].name;
   prediction.iteration = kSecondsANanosecond * period;
+  prediction.working_bytes = times[heaviest].working_bytes;
   prediction.limit = find_limit(times[heaviest], period, hardware);
   predict_work_by_rank(plan, hardware, times, iterations, heaviest, prediction);
   return prediction;

@@ -175,7 +175,8 @@ TEST(Cores, ABusyClusterFindsTheWidthThatWastesLeastAndAnIdleOneGivesTheQuickest
 TEST(Cores, NoWidthIsTriedThatWouldOverflowTheCachesManyTimes) {
   World world(32);
   Job job = taking(1, "ann", 32);
-  job.bytes = 20 << 20;
+  job.bytes = 80 << 20;
+  job.working_bytes = 12 << 20;
   std::vector<RunId> runs;
   for (int user = 0; user < 40; ++user) {
     job.user = std::to_string(user);
@@ -192,7 +193,7 @@ TEST(Cores, ABusyMachineTakesNoMoreRunsThanItsCachesHold) {
   for (const uint64_t mebibytes : {1, 20}) {
     World world(32);
     Job job = taking(1, "ann", 32);
-    job.bytes = mebibytes << 20;
+    job.working_bytes = static_cast<double>(job.bytes = mebibytes << 20);
     const RunId first = world.submit(job);
     std::vector<RunId> runs;
     for (int user = 0; user < 40; ++user) {

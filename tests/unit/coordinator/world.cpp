@@ -32,7 +32,8 @@ partition::PlacementOption fake_option(const Job& job, const partition::Target& 
            .hops = 2e6,
            .workers = width,
            .memory_bytes = job.bytes / width,
-           .loading = job.loading / target.machine_count()}};
+           .loading = job.loading / target.machine_count(),
+           .working_bytes = job.working_bytes}};
 }
 
 void cut(const Job& job, const partition::Target& teams, partition::Prediction& predicted) {

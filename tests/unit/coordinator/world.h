@@ -45,6 +45,7 @@ struct Job {
   double seconds_to_compile = 0;
   /// Its plans say what each rank has to do, which goes by the machines' paces if the cuts are `fine`.
   enum class Cuts : uint8_t { unknown, fine, fixed } cuts = Cuts::unknown;
+  double working_bytes = 0;
 };
 
 struct FakeWorker {

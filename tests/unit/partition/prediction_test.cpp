@@ -84,6 +84,15 @@ TEST(Prediction, IsNotSureOfWorkThatDependsOnOneRanksTrips) {
   EXPECT_FALSE(predict(partition(prune(b.finish()), cluster), cluster).is_work_sure);
 }
 
+TEST(Prediction, CountsWhatTheLoopGoesThroughAndNotAllThatWorkersBook) {
+  constexpr int64_t kBytes = 2 << 20;
+  for (const Target& target : {cluster_of(1, 1), cluster_of(1, 8), cluster_of(4, 1)}) {
+    const double bytes = predict(partition(scaling(kBytes / 8), target), target).working_bytes;
+    EXPECT_GE(bytes, kBytes);
+    EXPECT_LE(bytes, 4 * kBytes);
+  }
+}
+
 TEST(Prediction, SharesAMachinesMemoryAmongItsWorkers) {
   const Graph graph = scaling(1 << 26, Op::neg);
   Target cluster = cluster_of(1, 32);

@@ -32,15 +32,15 @@ double crowding_of_caches(const Forecast& forecast, uint32_t width) {
   for (const partition::Candidate& candidate : forecast.candidates) {
     if (candidate.target.machine_count() > 1) continue;
     machine = &candidate.target;
-    if (candidate.compiled)
-      bytes = std::min(bytes, static_cast<double>(candidate.prediction.memory_bytes) * candidate.width());
+    if (candidate.compiled) bytes = std::min(bytes, candidate.prediction.working_bytes);
   }
   if (machine == nullptr) return 1;
   const partition::MachineSpeed speed = machine->speed_of(0);
   const double cores = std::min(speed.cores, machine->workers_on(0));
   const double caches = speed.shared_cache_bytes + cores * speed.core_cache_bytes;
   if (bytes > caches) return 1;
-  return std::clamp(bytes * cores / width / (kBearableOverflow * caches), 1.0, kMostSlowdown);
+  const double overflow = bytes * cores / width / (kBearableOverflow * caches);
+  return std::clamp(overflow * overflow, 1.0, kMostSlowdown);
 }
 
 }  // namespace

@@ -152,6 +152,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [recomputed-work.md](recomputed-work.md) | Three known issues that only cost work |
 | [one-restart.md](one-restart.md) | Keeping the plan and the ranks through a loss, using notice, and why a restart silenced sound workers |
 | [admission.md](admission.md) | Runs claim cores and wait for them; a busy cluster's widths go by timings and caches |
+| [leased-cores.md](leased-cores.md) | A busy day's roofline, teams that lease their cores, and short runs that take no slot |
 | [spares.md](spares.md) | A spare by default, and leaving slow machines that come and go |
 | [one-choice.md](one-choice.md) | The scheduler's layers, one answer to "where next?", and moves that reserve their workers |
 | [adoption.md](adoption.md) | Attempts that outlive their scheduler |

@@ -64,8 +64,5 @@ The first three rows are from namespaces on a host with one to four times as muc
 
 ## Next
 
-- The rule for caches has run only in unit tests and on four cores. Play `day` on 32 again.
-- A saturated cluster of tiny runs keeps its busiest user waiting for seconds, since turns go by past use and each commit holds a slot.
+- [The next entry](leased-cores.md) found that the rule for caches never applied, and that the limit above was mostly the placing of threads.
 - Teams with different heads don't take turns, so long runs of unlike widths still crowd a machine's caches.
-- A new scheduler has no timings, and its adopted attempts no claims.
-- `docs/capacity.md` still has older releases' figures for the other scenarios.

@@ -31,7 +31,7 @@ Now teams that fill over half of a machine between them lease cores on the score
 It now goes by the loop's working set, and its penalty is the square of the overflow. That is fitted to one point: 2.8 for two workers here, where 2.6 to 3.3 was measured. A flat 2 would have lost to the hope for an untried width.
 
 **The restarts were moves.** A run that was slow on one worker "should be 30.2 times quicker on 32 workers", and took those whatever others had claimed. That is the reason in all three that I saw again; the 17 of the earlier turn weren't kept.
-A run that holds a claim now stays where it is while others hold some too.
+A run that holds a claim now stays where it is while others hold some too, unless it has restarted or a machine is slow.
 
 | The second host | Runs a second |
 | --- | --- |

@@ -687,6 +687,30 @@ TEST_F(Moves, ARunThatANewMachineSuitsBetterDoesNotMoveForItsOldPlan) {
   for (const Move& move : record.moves) EXPECT_NE(crews[move.attempt], crews[move.attempt + 1]) << move.reason;
 }
 
+TEST_F(Moves, RunsThatClaimCoresSideBySideStayUntilTheirClaimsEnd) {
+  for (const bool has_company : {false, true}) {
+    World& world = start_uneven({1, 1, 8}, {});
+    work_seconds = 0.002;
+    world.ask(call::Drain{"m2"});
+    work(1s);
+    const Job job{.devices = 8, .work_us = 2000}, narrow{.devices = 8, .work_us = 2000, .options = {.workers = 1}};
+    const RunId timed = world.submit(narrow);
+    work(10s);
+    protocol::AttemptFinished result = world.result_of(timed, 0);
+    result.effort = {10, 10};
+    world.say(world.crew(timed).at(0), result);
+    if (has_company) world.submit(narrow);
+    const RunId run = world.submit(job);
+    ASSERT_TRUE(world.executing(run));
+    work(1s);
+    world.ask(call::Drain{"m2", false});
+    work(15s);
+    EXPECT_EQ(world.record(run).moves.empty(), has_company);
+    work(30s);
+    EXPECT_THAT(world.record(run).moves, SizeIs(1));
+  }
+}
+
 TEST_F(Moves, ARunTakesASlowMachineIfItLacksTheMemoryWithout) {
   World& world = start(8);
   Job job = heavy(8);

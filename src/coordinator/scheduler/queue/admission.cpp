@@ -189,7 +189,8 @@ void Admission::tick() {
   if (make_way(running, placement) || now < moved_ + kBetweenMoves) return;
   const auto moves = [&](Run* run) {
     // It should end soon, and a move would heed none of the others' claims.
-    if (context_.slots.has_claim(run->record().id) && context_.slots.claimants() > 1) return false;
+    const bool has_met_no_fault = run->record().attempts == 1 && placement.quick() == placement.usable();
+    if (has_met_no_fault && context_.slots.has_claim(run->record().id) && context_.slots.claimants() > 1) return false;
     std::vector<Worker*> trusted = context_.pool.usable(now, run->record().id);
     const auto is_on_probation = [&](const Worker* worker) {
       return context_.pool.evidence().is_on_probation(worker->hello.machine, now) &&

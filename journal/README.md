@@ -67,6 +67,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [partners.md](partners.md) | No packets between workers that have nothing for each other, and messages that cross once |
 | [weaves.md](weaves.md) | A pipeline's steps as one loop, so that the one pass wins on four cores |
 | [forecast-sums.md](forecast-sums.md) | Foretelling a sum to the last bit, so that CG makes one pass and waits once |
+| [one-write.md](one-write.md) | One write for a message, a forecast's control by its hubs, and exchanges that share their counts |
 | [sums-beside-halos.md](sums-beside-halos.md) | Hiding a Krylov method's halos behind all its sums, and control with one sum |
 | [rounds.md](rounds.md) | Computed indices, in rounds |
 | [relays.md](relays.md) | Known indices between machines |
@@ -154,7 +155,9 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [recomputed-work.md](recomputed-work.md) | Three known issues that only cost work |
 | [one-restart.md](one-restart.md) | Keeping the plan and the ranks through a loss, using notice, and why a restart silenced sound workers |
 | [admission.md](admission.md) | Runs claim cores and wait for them; a busy cluster's widths go by timings and caches |
+| [leased-cores.md](leased-cores.md) | A busy day's roofline, teams that lease their cores, and short runs that take no slot |
 | [spares.md](spares.md) | A spare by default, and leaving slow machines that come and go |
+| [lagging-machines.md](lagging-machines.md) | Measuring each machine's speed, and cutting or leaving out by it |
 | [one-choice.md](one-choice.md) | The scheduler's layers, one answer to "where next?", and moves that reserve their workers |
 | [adoption.md](adoption.md) | Attempts that outlive their scheduler |
 | [handover.md](handover.md) | A scheduler that is cut from its workers, and repair that tells the truth |

@@ -9,6 +9,9 @@
 namespace loomsplit::coordinator {
 namespace {
 
+/// On one machine a run hardly waits, so more at once would gain nothing. Fleeting ones do, and share more commits.
+constexpr uint32_t kFewSlots = 3, kManySlots = 16;
+
 /// Of one machine.
 struct Packing {
   std::vector<Worker*> taken;
@@ -125,11 +128,9 @@ uint64_t most_held_within(const Worker& worker, uint64_t limit) {
   return *sums.rbegin();
 }
 
-/// On one machine a run hardly waits, so more at once would gain nothing.
 uint32_t slots_for(const Policy& policy, bool several_machines) {
-  constexpr uint32_t kOnOneMachine = 3, kOnSeveral = 16;
   if (policy.runs_per_worker > 0) return policy.runs_per_worker;
-  return several_machines ? kOnSeveral : kOnOneMachine;
+  return several_machines ? kManySlots : kFewSlots;
 }
 
 }  // namespace
@@ -367,7 +368,9 @@ bool Placement::fits(const Worker& worker, uint64_t bytes, SlotClass slot_class,
                      uint64_t freed_bytes) const {
   if (worker.planned_bytes() - freed_bytes + reserved.held_back_bytes + bytes > worker.hello.memory_bytes) return false;
   if (slot_class == SlotClass::express) return worker.slots_taken(true) == 0;
-  return slot_class == SlotClass::restart || worker.slots_taken(false) + (reserved.slot ? 1 : 0) < runs_per_worker_;
+  const uint32_t taken = worker.slots_taken(false) + (reserved.slot ? 1 : 0);
+  if (slot_class == SlotClass::restart || taken < runs_per_worker_) return true;
+  return claims_ && taken < kManySlots && taken - claims_->fleeting_on(worker) < runs_per_worker_;
 }
 
 bool Placement::has_room_for(const Demand& demand, SlotClass slot_class) const {

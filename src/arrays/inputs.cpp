@@ -75,6 +75,15 @@ void refuse_formats_of_others(const fs::path& path, std::string_view bytes) {
   require(!is_harwell_boeing(bytes), "it is a Harwell-Boeing file; load it with scipy.io.hb_read, {}", kThen);
 }
 
+/// As a table, such a file would give its size and its entries' places for values.
+void refuse_late_banner(std::string_view text) {
+  for (size_t number = 1; !text.empty(); ++number) {
+    const std::string_view line = trimmed(take_line(text));
+    if (!line.empty() && !has("%#", line[0])) return;
+    require(!line.starts_with("%%MatrixMarket"), "line {} begins with %%MatrixMarket, which must come first", number);
+  }
+}
+
 /// With `columns`, a table gives those of its columns. With `members`, an archive gives those of its arrays.
 Contents read_contents(const fs::path& path, const Wanted& wanted, const InputTypes* columns = nullptr,
                        const InputTypes* members = nullptr) {
@@ -102,6 +111,7 @@ Contents read_contents(const fs::path& path, const Wanted& wanted, const InputTy
   }
   if (!is_matrix_market(rest)) {
     require(without_gz(path).extension() != ".mtx", "its first line must begin with %%MatrixMarket");
+    refuse_late_banner(rest);
     if (columns != nullptr) return parse_columns(rest, *columns, wanted.table);
     return parse_table(rest, wanted);
   }

@@ -20,6 +20,16 @@ def test_a_complex_matrix_has_no_ssor_or_ilu(make):
 
 
 @known_issue
+@pytest.mark.parametrize("solver", [ls.solvers.cg, ls.solvers.gmres, ls.solvers.bicgstab, ls.solvers.minres])
+def test_a_huge_null_vector_in_a_good_guess_keeps_a_singular_system_unsolved(solver):
+    A = scipy.sparse.diags([-1.0, np.r_[1, np.full(18, 2.0), 1], -1.0], [-1, 0, 1], (20, 20), "csr")
+    x = np.sin(np.arange(20))
+    inputs = {"A": A, "b": A @ x, "x0": x + 1e12}
+    graph = ls.trace(lambda A, b, x0: solver(A, b, x0, rtol=1e-8, throw=False)[1].converged, **inputs)
+    assert ls.run_local(graph, inputs)
+
+
+@known_issue
 def test_state_lacks_a_transpose_whose_indices_are_computed():
     def program(A):
         start = ls.csr_matrix((A.data, A.indices + 0 * A.indices[0], A.indptr), A.shape).T

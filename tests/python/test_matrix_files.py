@@ -95,6 +95,8 @@ def test_a_name_may_start_with_a_percent_sign(tmp_path, header, names):
     ("A.bin", lambda path: path.write_bytes(b"MATLAB 7.3 MAT-file\0"), "MATLAB 7.3.*-v7"),
     ("A.mtx", lambda path: path.write_text("%%MatrixMarket matrix coordinate pattern general\n2 2 1\n1 2 3\n"),
      "line 3: .*`pattern`.*write `real`"),
+    ("A.txt", lambda path: path.write_text("% Title\n%%MatrixMarket matrix coordinate real general\n3 4 1\n1 2 3\n"),
+     "line 2 .*%%MatrixMarket.*first"),
 ])
 def test_a_file_that_is_not_read_is_named_with_what_to_do(tmp_path, name, write, advice):
     write(tmp_path / name)

@@ -94,6 +94,17 @@ def test_entries_have_scipys_order(expression):
         assert_as_scipy(expression, MAY_BE_REFUSED[use], seeds=[0])
 
 
+@pytest.mark.parametrize("dtype, entry", [("bool", True), ("int8", 100)])
+def test_bmat_refuses_repeats_whose_sum_its_dtype_cannot_hold(dtype, entry):
+    def matrix(columns):
+        return sp.csr_matrix((np.full(2, entry, dtype), columns, [0, 2]), (1, 2))
+
+    graph = ls.trace(lambda A: ls.sparse.bmat([[A, None], [None, A]], "csr") @ np.ones(4), A=matrix([0, 1]))
+    assert ls.run_local(graph, {"A": matrix([1, 0])}).tolist() == [2 * entry] * 2
+    with pytest.raises(ls.RunFailed, match="sum_duplicates"):
+        ls.run_local(graph, {"A": matrix([1, 1])})
+
+
 @pytest.mark.parametrize("expression, error, cause", [
     ("A[0]", ls.InvalidType, "vector of integers"), ("A[rows, columns]", ls.InvalidType, r"A\[rows\]\[:, columns\]"),
     ("A[[5]]", ls.InvalidIndex, "axis of 5"), ("A[mask[1:]]", ls.InvalidIndex, "mask of 4"),

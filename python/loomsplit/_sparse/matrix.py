@@ -56,6 +56,7 @@ _SORTED_IN_PLACE = (
 )
 _BECAME_ZERO = "the graph takes the entries of a DIA matrix, but SciPy drops those that became zero; pass its tocsr()"
 _CAST_OF_REPEATS = "SciPy's releases differ in whether astype adds up repeated entries first"
+_REPEATS_OVERFLOW = "a block of bmat repeats an entry, and the dtype can't hold their sum"
 _BY_ROWS = "SciPy would list this transpose by rows, as its format has no columns; use A.T.tocsr()"
 _TRUNCATES = "SciPy would truncate the result for a LIL or DOK matrix of integers; call astype(float) or tocsr() first"
 _EMPTIED = "the graph takes the entries of a LIL matrix times 0, but SciPy drops them; pass its tocsr()"
@@ -210,6 +211,9 @@ class SparseMatrix(Protocols):
         for block, rows in zip(blocks, by_rows):
             listing = listing.given(functools.partial(rows._expect_scipys_cells, False), rows._expect_canonical)
             listing = listing.tied(block._expect_unrepeated)
+            if self.dtype.kind in "biu" and self.dtype.itemsize < 4:  # SciPy may add up its repeats in that dtype.
+                narrow = rows._mapped(Array.astype, self.dtype)
+                narrow._expect_same_sums(narrow._mapped(Array.astype, INT64), _REPEATS_OVERFLOW)
         doubts = dict.fromkeys(doubt for part in (*blocks, *by_rows) for doubt in part._zeros.doubts)
         matrix = self._with(
             _listing=listing, _zeros=Zeros(doubts=tuple(doubts), is_coo=True),
@@ -611,9 +615,13 @@ class SparseMatrix(Protocols):
         if truncates and not self._listing.is_merged:
             trait = "cancelling" if converted.dtype == BOOL else "repeats"
             self._listing.exclude(trait, why=_CAST_OF_REPEATS)
-        if (truncates or self.dtype.kind in "biu" and self.dtype.itemsize < 4) and self._pattern.firsts() is not None:
+        if truncates or self.dtype.kind in "biu" and self.dtype.itemsize < 4:
+            self._expect_same_sums(converted, _CAST_OF_REPEATS)
+
+    def _expect_same_sums(self, converted: SparseMatrix, otherwise: str) -> None:
+        if self._pattern.firsts() is not None:
             before, after = self._mapped_by_cell(Array.astype, converted.dtype), converted._mapped_by_cell(asarray)
-            check(derived(equal, before._values(), after._values()), f"{_CAST_OF_REPEATS}; call sum_duplicates()")
+            check(derived(equal, before._values(), after._values()), f"{otherwise}; call sum_duplicates()")
 
     def _with_gaps_at_zeros(self, is_exact: bool) -> SparseMatrix:
         """A cell with several entries may have cancelled though none is zero."""

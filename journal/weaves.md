@@ -48,6 +48,16 @@ So that bus reads at about 190 GB/s, but writes at about 50, and the one pass is
 - The state must be four times the caches, from five. On 32 cores, 6 million points lose by a forecast (4.5 against 3.4), and 12 million gain (6.0 against 9.3). The 8 million between them weren't timed.
 - **`x` stays in the pass** if it is larger than the shared cache. With slow links it used to follow the sum, to fill the wait. But the machine that all wait for has no wait: on 64 machines the pass took 19 to 26 ms, and `x` another 9 to 12.
 
+## Slowdowns that had been reported
+
+The reported programs weren't kept, so these are new ones of those kinds and shapes. Milliseconds an iteration on four busy cores with AVX-512, four runs each, by turns.
+
+| | 0.4.1 | Now |
+| --- | --- | --- |
+| CG on data with NaN, 17 million points | 20 to 24 | 11 to 18 |
+| Two stencils with sums, 180 x 3 x 7,853 | 5.2 to 6.7 | 2.4 to 3.5 |
+| The same, complex, 136 x 260 x 113 | 15 to 23 | 6.6 to 9.2 |
+
 ## Wrong guesses
 
 - **I expected 32 cores to gain,** since they too read, computed and wrote by turns. But they do so at different times, and so keep the bus full.
@@ -59,5 +69,6 @@ So that bus reads at about 190 GB/s, but writes at about 50, and the one pass is
 
 - **An even iteration that stores nothing.** The odd one would work out `r` again, with a third stencil. That writes 12 bytes a point for 16, which the fit puts at 15 ms for the heavy main job.
 - **Arrays that lag on several workers** would save a tenth on four cores. Each worker needs the earlier scalars and the flag, and mirrors must lag with their arrays.
+- [Arrays near the caches' size](tiles.md#what-it-gains) were 13% slower in tiles on 32 cores. That job should now get a forecast, but it hasn't been timed again.
 - Fetching 2 KiB ahead in 3D, unwoven, hasn't been timed.
 - Weaving with AVX2 gained 6% on four cores, so a worker that knows its bus isn't full could weave there too.

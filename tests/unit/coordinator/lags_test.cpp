@@ -181,6 +181,20 @@ TEST_F(Lags, ARunKeepsEvenPiecesIfOthersWouldGainNothing) {
   for (const partition::MachineSpeed& speed : world.order(run).charter.target->speeds) EXPECT_EQ(speed.pace, 1);
 }
 
+TEST_F(Lags, ARunThatItsLinksHoldUpKeepsEvenPieces) {
+  for (const Job::Cuts cuts : {Job::Cuts::with_exchanges, Job::Cuts::bound_by_links}) {
+    World& world = start_machines();
+    slow_down_some();
+    run_for(5s, job());
+    Job talkative = job();
+    talkative.devices = 512;
+    talkative.cuts = cuts;
+    talkative.options.workers = kMachines;
+    const RunId run = world.submit(talkative);
+    for (const partition::MachineSpeed& speed : world.order(run).charter.target->speeds) EXPECT_EQ(speed.pace, 1);
+  }
+}
+
 TEST_F(Lags, ARunThatIsSlowToCompileDoesNotBeginAgain) {
   World& world = start_machines();
   slow_down_some();

@@ -37,7 +37,7 @@ partition::PlacementOption fake_option(const Job& job, const partition::Target& 
 
 void cut(const Job& job, const partition::Target& teams, partition::Prediction& predicted) {
   const auto pace = [&](size_t rank) {
-    return job.cuts == Job::Cuts::fine ? teams.speed_of(teams.machines[rank]).pace : 1;
+    return job.cuts != Job::Cuts::fixed ? teams.speed_of(teams.machines[rank]).pace : 1;
   };
   double all = 0;
   for (size_t rank = 0; rank < teams.machines.size(); ++rank) all += pace(rank) * teams.team_of(rank);
@@ -47,7 +47,8 @@ void cut(const Job& job, const partition::Target& teams, partition::Prediction& 
   predicted.iteration += more / 1e6;
   predicted.executing += more;
   predicted.busiest += more;
-  predicted.is_work_sure = true;
+  predicted.is_work_sure = job.cuts != Job::Cuts::with_exchanges;
+  if (job.cuts == Job::Cuts::bound_by_links) predicted.limit = partition::Limit::bandwidth;
 }
 
 }  // namespace

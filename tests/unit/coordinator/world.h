@@ -43,8 +43,8 @@ struct Job {
   bool loops_are_side_by_side = false;
   bool is_undivided = false;  ///< Each team takes all its `bytes`.
   double seconds_to_compile = 0;
-  /// Its plans say what each rank has to do, which goes by the machines' paces if the cuts are `fine`.
-  enum class Cuts : uint8_t { unknown, fine, fixed } cuts = Cuts::unknown;
+  /// Its plans say what each rank has to do, which goes by the machines' paces unless the cuts are `fixed`.
+  enum class Cuts : uint8_t { unknown, fine, fixed, with_exchanges, bound_by_links } cuts = Cuts::unknown;
 };
 
 struct FakeWorker {

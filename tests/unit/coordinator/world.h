@@ -45,6 +45,7 @@ struct Job {
   double seconds_to_compile = 0;
   /// Its plans say what each rank has to do, which goes by the machines' paces unless the cuts are `fixed`.
   enum class Cuts : uint8_t { unknown, fine, fixed, with_exchanges, bound_by_links } cuts = Cuts::unknown;
+  double working_bytes = 0;
 };
 
 struct FakeWorker {

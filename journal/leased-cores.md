@@ -43,6 +43,9 @@ A run that holds a claim now stays where it is while others hold some too, unles
 
 The mended rule hasn't been timed on 32 cores. With a worker that claimed to have 32, a real compile's first 16 runs were given 4 and 8 workers, with either size of L2.
 
+Binding might have lost beside other programs, but it gained there too. On four cores of a busy host, four runs with `workers=2, team=2` took 2.2 to 2.6 s, against 3.0 to 3.3 at `582655d2`, in three turns.
+Beside one busy loop they took 3.4 to 3.8 s, against 6.2 to 8.9.
+
 ## Small runs on one machine
 
 A worker had 3 slots, and a tiny run holds one through two commits and two writes. So few runs shared a commit, and the busiest user queued while the worker idled.

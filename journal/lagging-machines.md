@@ -60,6 +60,9 @@ The 30 s was probably a first checkpoint at 2 s. That starves the slow machines,
 
 ## Next
 
+- **Restarts ignore lags.** `redeal` gives a lost machine's piece to a spare, which is by now the slowest machine, and a restart may reuse an uneven plan in another order. On the 64 machines, with `workers=256`, restarts then made 0.7 to 2.5 iterations a second for 165 s,
+  against 5.1 before the loss and 3 to 4 with even pieces. The cause wasn't traced. A restart should price its lineup by `iteration_on`, and cut anew if that pays.
+- **A move with a large state is priced too high.** Its travel is doubled and scaled by the worst lag, so it needs a minute to pay. One long run waited for a single machine for 50 s beside an idle spare. Swapping that one under the same plan would be cheap.
 - **Move cuts within an attempt.** Shifting a few rows between neighbours would follow a machine that turns slow after 10 s, which no restart repays.
 - Deal an earlier plan to the machines by their new order, which saves a compile of 0.6 to 1.8 s. Put the hubs of sums on the quickest.
 - A run of a few seconds can begin again just before its end. The graph's earlier runs could warn of that.

@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <limits>
 
 #include "kernels/families.h"
 #include "kernels/hubs.h"
@@ -47,8 +48,13 @@ struct Compressed {
   bool are_sound(int64_t first, int64_t count, int64_t columns) const {
     const std::span bounds(starts + first, count + 1);
     if (bounds.front() < 0 || bounds.back() > entries || !std::ranges::is_sorted(bounds)) return false;
-    const auto is_column = [=](Index index) { return static_cast<uint64_t>(index) < static_cast<uint64_t>(columns); };
-    return std::all_of(indices + bounds.front(), indices + bounds.back(), is_column);
+    // Signs are gathered, and nothing is compared, so that it becomes vector code for any processor.
+    using Unsigned = std::make_unsigned_t<Index>;
+    const auto last = static_cast<Unsigned>(std::min<int64_t>(columns - 1, std::numeric_limits<Index>::max()));
+    Unsigned signs = 0;
+    for (const Unsigned index : std::span(indices + bounds.front(), indices + bounds.back()))
+      signs |= index | (last - index);
+    return static_cast<Index>(signs) >= 0;
   }
 
   const Index *starts, *indices;

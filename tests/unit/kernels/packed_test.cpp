@@ -109,6 +109,22 @@ TEST(PackedMatrix, MultipliesAndFailsAsSpmvDoes) {
   }
 }
 
+TEST(SparseProduct, WithColumnsChecksEveryIndex) {
+  for (const DType index : {DType::int32, DType::int64}) {
+    for (const int64_t rows : {0, 5}) {
+      for (const int64_t last :
+           {int64_t{-1}, int64_t{0}, int64_t{4}, int64_t{5}, int64_t{INT32_MIN}, int64_t{INT32_MAX}}) {
+        const Array data{{DType::float32, {9}}, Bytes(36, 0)}, x{{DType::float32, {rows, 2}}, Bytes(8 * rows, 0)};
+        const std::string found = outcome_of([&] {
+          return run(kernels::best_isa(), Op::spmv,
+                     {integers({0, 9}, index), integers({0, 1, 2, 3, 4, 0, 1, 2, last}, index), data, x});
+        });
+        EXPECT_EQ(found.find("out of range") == std::string::npos, last >= 0 && last < rows) << last;
+      }
+    }
+  }
+}
+
 /// A symmetric pattern on a grid, with a block for each two neighbours. `value` gets a row and a column.
 Matrix stencil(int64_t line, int64_t plane, int64_t nodes, int64_t block, std::vector<double>& data, auto value) {
   Matrix matrix{{0}};

@@ -12,14 +12,15 @@
 
 namespace loomsplit::kernels {
 
-/// Each common diagonal of the worker's own columns has a vector in each slice of the table. Diagonals that no row has
+/// Each common diagonal of the worker's own columns has a vector in the table. Diagonals that no row has
 /// together share one, as those of blocks do. It comes from a sample of rows, which needn't be sound.
 class MirrorTable {
  public:
   static constexpr int kMost = 256;
 
   template <class Index>
-  MirrorTable(std::span<const Index> starts, std::span<const Index> indices, const PackedColumns& columns) {
+  MirrorTable(std::span<const Index> starts, std::span<const Index> indices, const PackedColumns& columns)
+      : stride_(mirror_rows(std::ssize(starts) - 1)) {
     if (std::ssize(indices) < kLeastToCompress) return;
     const auto for_each_upper = [&](int64_t sample, auto visit) {
       const int64_t row = sample * 2654435761 % (std::ssize(starts) - 1), first = starts[row], end = starts[row + 1];
@@ -42,7 +43,7 @@ class MirrorTable {
       }
     }
     assign(together);
-    if (vectors_ * mirror_rows(std::ssize(starts) - 1) > most_with_mirrors(std::ssize(indices))) count_ = vectors_ = 0;
+    if (vectors_ * stride_ > most_with_mirrors(std::ssize(indices))) count_ = vectors_ = 0;
   }
 
   int32_t vectors() const { return vectors_; }
@@ -68,9 +69,7 @@ class MirrorTable {
       const int vector = kept_[index].vector;
       step.is_image = diagonal < 0;
       if (!step.is_image && (std::exchange(taken[vector], taken[vector] | step.mask) & step.mask) != 0) continue;
-      const int64_t back = step.is_image ? divide_up(-diagonal, kSliceRows) : 0;
-      step.place = static_cast<int32_t>((vector - back * vectors_) * kSliceRows);
-      step.shift = static_cast<uint8_t>(step.is_image ? back * kSliceRows + diagonal : 0);
+      step.place = static_cast<int32_t>(vector * stride_ + std::min<int64_t>(diagonal, 0));
     }
   }
 
@@ -113,6 +112,7 @@ class MirrorTable {
     }
   }
 
+  int64_t stride_;
   std::array<Kept, kMost> kept_{};  ///< In the order of their diagonals.
   int count_ = 0, vectors_ = 0;
 };

@@ -101,17 +101,18 @@ class EntryPacker {
     const int64_t width = pattern_.mirror_vectors, most = most_with_mirrors(pattern_.entries);
     if (width == 0) return false;
     used_ = width * mirror_rows(rows_);
-    Stored* cleared = packed_;
-    int64_t credit = 64 + std::ssize(slices_) / 32;
+    int64_t cleared = 0, credit = 64 + std::ssize(slices_) / 32;
     for (auto inner = slices_.begin(), outer = inner + pattern_.interior_slices, middle = outer;
          inner < middle || outer < slices_.end();) {
       const bool is_inner = outer == slices_.end() || (inner < middle && inner->first_row < outer->first_row);
       const Slice& slice = *(is_inner ? inner++ : outer++);
-      Stored* const own = packed_ + (slice.first_row + kSliceRows) * width;
-      while (cleared < own + kSliceRows * width) cleared = std::fill_n(cleared, kSliceRows, Stored{0});
+      for (; cleared < slice.first_row + kSliceRows; cleared += kMirrorRowsAtOnce) {
+        for (int64_t vector = 0; vector < width; ++vector)
+          std::fill_n(packed_ + vector * mirror_rows(rows_) + cleared, kMirrorRowsAtOnce, Stored{0});
+      }
       const SliceExtents extents = extents_of(slice);
       if (used_ + extents.entries > most || credit < 0) return false;
-      const bool is_mirrored = slice.kind == Slice::Kind::diagonals && mirror(slice, extents, own);
+      const bool is_mirrored = slice.kind == Slice::Kind::diagonals && mirror(slice, extents);
       if (!is_mirrored) keep(slice);
       credit += is_mirrored ? 1 : -1;
     }
@@ -119,7 +120,8 @@ class EntryPacker {
   }
 
   /// Writes the upper diagonals in any case. They come first, as some of its images are among them.
-  bool mirror(const Slice& slice, const SliceExtents& extents, Stored* own) {
+  bool mirror(const Slice& slice, const SliceExtents& extents) {
+    Stored* const own = packed_ + slice.first_row;
     SliceExtents::PerRow next = extents.end;
     int64_t others = 0;
     bool equals = true;
@@ -128,10 +130,7 @@ class EntryPacker {
       if (step.place == Diagonal::kNoPlace) {
         for_each_lane(step.mask, [&](int lane) { --next[lane], ++others; });
       } else if (step.is_image) {
-        std::array<Stored, 2 * kSliceRows> image;
-        std::copy_n(own + step.place, kSliceRows, image.data());
-        std::copy_n(own + step.place + pattern_.mirror_vectors * kSliceRows, kSliceRows, &image[kSliceRows]);
-        for_each_lane(step.mask, [&](int lane) { equals &= is_same(image[step.shift + lane], entry(lane)); });
+        for_each_lane(step.mask, [&](int lane) { equals &= is_same(own[step.place + lane], entry(lane)); });
       } else {
         for_each_lane(step.mask, [&](int lane) { own[step.place + lane] = entry(lane); });
       }

@@ -7,7 +7,7 @@
 //
 // The entries are an `EntriesHeader`, each slice's place among the rest, and the rest. The values decide which way:
 // - Slices with equal entries may share them, as with constant coefficients.
-// - Or the upper diagonals lie in a table, [slices, mirror_vectors, 8], with padding. A slice whose lower ones equal
+// - Or the upper diagonals lie in a table, [mirror_vectors, rows], with padding. A slice whose lower ones equal
 //   their mirror images reads only that.
 // - Doubles that floats can hold are kept as floats.
 #pragma once
@@ -48,8 +48,10 @@ struct alignas(4) EntriesHeader {
 constexpr int64_t kLeastToCompress = 1 << 16;
 /// The table of diagonals, and the slices that can't use it, must together be shorter than this.
 constexpr int64_t most_with_mirrors(int64_t entries) { return entries - entries / 8; }
-/// The rows of the table of diagonals. One slice of zeros comes first, so that any image can be loaded.
-constexpr int64_t mirror_rows(int64_t rows) { return (slices_of(rows) + 1) * kSliceRows; }
+/// The table of diagonals is cleared so many rows at a time.
+constexpr int64_t kMirrorRowsAtOnce = 512;
+/// Of each of its vectors, so that those begin in different sets of the cache.
+constexpr int64_t mirror_rows(int64_t rows) { return round_up(rows, kMirrorRowsAtOnce) + 80; }
 
 struct Slice {
   enum class Kind : uint16_t {
@@ -85,11 +87,11 @@ struct Diagonal {
   static constexpr int32_t kNoPlace = INT32_MIN;
 
   int32_t offset;
-  int32_t place;  ///< In the table of diagonals, from the slice's own part.
+  int32_t place;  ///< In the table of diagonals, less the slice's first row.
   uint8_t mask;
   uint8_t part;  ///< Of the vector: before the worker's own, that one, or after it.
   bool is_image;
-  uint8_t shift;  ///< An image begins at this lane, and goes on in the next slice.
+  uint8_t unused;
 };
 
 constexpr int64_t mask_words(int64_t steps) { return (steps + 3) / 4; }
@@ -104,7 +106,6 @@ struct PackedProduct {
   const int32_t* places;  ///< Of those slices.
   const void* entries;
   bool are_narrow;
-  int64_t mirror_vectors;
   /// For each part of the vector, the address that column 0 would have.
   uintptr_t bases[3];
   int32_t own_begin, own_end;

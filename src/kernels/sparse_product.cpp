@@ -160,7 +160,8 @@ std::span<const Slice> share_of(std::span<const Slice> all, int64_t entries, Por
   return {start_of(portion.index), start_of(portion.index + 1)};
 }
 
-constexpr int64_t kBandBytes = 512 << 10;
+/// A band reads its neighbours' edges from memory again, so it mustn't be narrow either.
+constexpr int64_t kBandBytes = 256 << 10, kLeastSlicesOfABand = 400;
 
 /// Goes through one band of each plane before the next band, so that mirror images are still in the cache.
 void for_each_in_bands(std::span<const Slice> all, int64_t plane, int64_t bands, Portion portion, auto visit) {
@@ -186,8 +187,7 @@ PackedProduct product_of(void* out, int64_t rows, const void* pattern, const voi
           .count = std::ssize(slices),
           .places = reinterpret_cast<const int32_t*>(header + 1) + (slices.data() - interior_of(pattern).data()),
           .entries = bytes(entries) + bytes_before_entries(rows),
-          .are_narrow = header->are_narrow,
-          .mirror_vectors = header_of(pattern).mirror_vectors};
+          .are_narrow = header->are_narrow};
 }
 
 uintptr_t base_of(const void* part, int64_t bytes_before) { return reinterpret_cast<uintptr_t>(part) - bytes_before; }
@@ -280,7 +280,7 @@ KernelPtr make_interior_product(const Signature& signature, const Loops& loops, 
     };
     const std::span<const Slice> all = interior_of(in[0]);
     const int64_t plane = header.plane / kSliceRows;
-    const int64_t band = kBandBytes / (kSliceRows * item * (header.mirror_vectors + 1));
+    const int64_t band = std::max(kBandBytes / (kSliceRows * item * (header.mirror_vectors + 1)), kLeastSlicesOfABand);
     if (static_cast<const EntriesHeader*>(in[1])->has_mirrors && plane > 2 * band)
       return for_each_in_bands(all, plane, plane / band, portion, multiply_some);
     multiply_some(share_of(all, header.entries, portion));

@@ -70,19 +70,6 @@ struct RowSums {
   /// Each lane has a place among the entries, whether or not it takes part.
   void add_padded(unsigned mask, const auto* entries, const T* x) { sums += some(mask, entries) * some(mask, x); }
 
-  template <class Stored>
-  void add_image(unsigned mask, const Stored* early, const Stored* late, char shift, const T* x) {
-    // A permutation reads only the lowest bits of each lane.
-    if constexpr (sizeof(Stored) == 8) {
-      const __m512i lanes = _mm512_add_epi64(_mm512_set1_epi8(shift), _mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7));
-      sums += _mm512_maskz_permutex2var_pd(mask, _mm512_loadu_pd(early), lanes, _mm512_loadu_pd(late)) * some(mask, x);
-    } else {
-      const __m256i lanes = _mm256_add_epi32(_mm256_set1_epi8(shift), _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7));
-      const __m256 image = _mm256_maskz_permutex2var_ps(mask, _mm256_loadu_ps(early), lanes, _mm256_loadu_ps(late));
-      sums += widened<T, float>(image) * some(mask, x);
-    }
-  }
-
   template <class Column, bool kIsInterior>
   void add_columns(unsigned mask, const auto* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
     // Eight loads are quicker than a gather instruction. The spare ones read the next step's columns.
@@ -128,12 +115,6 @@ struct RowSums {
     }
   }
 
-  void add_image(unsigned mask, const auto* early, const auto* late, int shift, const T* x) {
-    for (int lane = 0, at = shift; lane < kSliceRows; ++lane, ++at) {
-      if (mask >> lane & 1) sums[lane] += (at < kSliceRows ? early[at] : late[at - kSliceRows]) * x[lane];
-    }
-  }
-
   T sums[kSliceRows] = {};
 };
 
@@ -141,58 +122,28 @@ struct RowSums {
 
 #if defined(__AVX2__) && !defined(__AVX512BW__)
 
-/// For each four bits of a mask, the lanes as AVX2 wants them.
-template <class Lane>
-struct LaneMasks {
-  constexpr LaneMasks() {
-    for (int lane = 0; lane < 64; ++lane) lanes[lane] = -(lane / 4 >> lane % 4 & 1);
-  }
-  alignas(32) Lane lanes[64] = {};
-};
-template <class Lane>
-constexpr LaneMasks<Lane> kLaneMasks;
-
-/// `RowSums` for the table of diagonals alone, in two halves. A product outside the mask becomes +0.
+/// `RowSums` for the table of diagonals alone, which stays in registers.
 template <class T>
 struct PaddedSums {
-  using Lane = std::conditional_t<sizeof(T) == 8, int64_t, int32_t>;
-  using Half = Vector<T, 4 * sizeof(T)>;
-  using Lanes = Vector<Lane, sizeof(Half)>;
-
-  static Lanes lanes_of(unsigned four) { return *reinterpret_cast<const Lanes*>(kLaneMasks<Lane>.lanes + 4 * four); }
-  static Half half_of(const double* from) { return _mm256_loadu_pd(from); }
-  static Half half_of(const float* from) {
-    if constexpr (sizeof(T) == 8) {
-      return _mm256_cvtps_pd(_mm_loadu_ps(from));
-    } else {
-      return _mm_loadu_ps(from);
-    }
-  }
-  void add(int half, unsigned four, Half entries, const T* x) {
-    const Lanes lanes = lanes_of(four);
-    if constexpr (sizeof(T) == 8) {
-      sums[half] += (Half)(lanes & (Lanes)(entries * _mm256_maskload_pd(x + 4 * half, (__m256i)lanes)));
-    } else {
-      sums[half] += (Half)(lanes & (Lanes)(entries * _mm_maskload_ps(x + 4 * half, (__m128i)lanes)));
-    }
+  static __m256d some(__m256i lanes, __m128i, const double* from) { return _mm256_maskload_pd(from, lanes); }
+  static __m256d some(__m256i, __m128i lanes, const float* from) {
+    return _mm256_cvtps_pd(_mm_maskload_ps(from, lanes));
   }
 
   void add_padded(unsigned mask, const auto* entries, const T* x) {
-    add(0, mask & 15, half_of(entries), x), add(1, mask >> 4, half_of(entries + 4), x);
-  }
-
-  void add_image(unsigned mask, const auto* early, const auto* late, int shift, const T* x) {
-    // Only one half lies in both slices.
-    const auto* const across = early + 4 + shift % 4;
-    const Half joined = lanes_of(15 >> shift % 4) < 0 ? half_of(across) : half_of(late - 4 + shift % 4);
-    if (shift < 4) {
-      add(0, mask & 15, half_of(early + shift), x), add(1, mask >> 4, joined, x);
+    const __m256i all = _mm256_set1_epi32(mask);
+    const __m256i lanes = _mm256_sllv_epi32(all, _mm256_setr_epi32(31, 30, 29, 28, 27, 26, 25, 24));
+    if constexpr (sizeof(T) == 4) {
+      sums[0] += _mm256_maskload_ps(entries, lanes) * _mm256_maskload_ps(x, lanes);
     } else {
-      add(0, mask & 15, joined, x), add(1, mask >> 4, half_of(late + shift - 4), x);
+      const __m256i low = _mm256_sllv_epi64(all, _mm256_setr_epi64x(63, 62, 61, 60));
+      const __m256i high = _mm256_sllv_epi64(all, _mm256_setr_epi64x(59, 58, 57, 56));
+      sums[0] += some(low, _mm256_castsi256_si128(lanes), entries) * _mm256_maskload_pd(x, low);
+      sums[1] += some(high, _mm256_extracti128_si256(lanes, 1), entries + 4) * _mm256_maskload_pd(x + 4, high);
     }
   }
 
-  Half sums[2] = {};
+  Vector<T> sums[sizeof(T) / 4] = {};
 };
 
 #else
@@ -201,6 +152,8 @@ template <class T>
 using PaddedSums = RowSums<T>;
 
 #endif
+
+constexpr int64_t kMirrorRowsAhead = 64;
 
 /// Memory delivers the entries sooner if it is asked this far ahead.
 inline void prefetch_entries(const void* entries) { __builtin_prefetch(static_cast<const char*>(entries) + 2048); }
@@ -221,24 +174,13 @@ template <class T, bool kIsInterior>
 
 template <class T, bool kIsInterior>
 [[gnu::always_inline]] inline PaddedSums<T> sum_mirrored(const Slice& slice, const auto* table, const int32_t* words,
-                                                         int64_t ahead, Parts<T, kIsInterior> x) {
-  const int64_t width = x.product.mirror_vectors * kSliceRows;
+                                                         Parts<T, kIsInterior> x) {
   PaddedSums<T> rows;
   const T* const near = x.at(x.product.bases[1], slice.origin);
-  const auto* const own = table + (slice.first_row + kSliceRows) * x.product.mirror_vectors;
-  const auto* step = reinterpret_cast<const Diagonal*>(words);
-  const Diagonal* const end = step + slice.steps;
-  // Only the slice's own part comes from memory. Every step asks for some, so that memory never idles.
-  constexpr int64_t kBytesAhead = 4096;
-  const uint32_t pace = static_cast<uint32_t>(width * sizeof *own) / (slice.steps | 1U) + 1;
-  const char* wanted = reinterpret_cast<const char*>(own) + kBytesAhead;
-  for (; step < end && step->is_image; ++step) {
-    __builtin_prefetch(wanted += pace);
-    __builtin_prefetch(own + step->place + ahead);
-    rows.add_image(step->mask, own + step->place, own + step->place + width, step->shift, near + step->offset);
-  }
-  for (; step < end; ++step) {
-    __builtin_prefetch(wanted += pace);
+  const auto* const own = table + slice.first_row;
+  const auto* steps = reinterpret_cast<const Diagonal*>(words);
+  for (const Diagonal *step = steps, *end = steps + slice.steps; step < end; ++step) {
+    __builtin_prefetch(own + step->place + kMirrorRowsAhead);
     rows.add_padded(step->mask, own + step->place, near + step->offset);
   }
   return rows;
@@ -248,17 +190,14 @@ template <class T, bool kIsInterior>
 template <class T, class Stored, bool kIsInterior>
 PaddedSums<T> sum_partly_mirrored(const Slice& slice, const Stored* table, const Stored* others, const int32_t* words,
                                   Parts<T, kIsInterior> x) {
-  const int64_t width = x.product.mirror_vectors * kSliceRows;
-  const Stored* const own = table + (slice.first_row + kSliceRows) * x.product.mirror_vectors;
+  const Stored* const own = table + slice.first_row;
   const auto* steps = reinterpret_cast<const Diagonal*>(words);
   PaddedSums<T> rows;
   for (const Diagonal *step = steps, *end = steps + slice.steps; step < end; ++step) {
     const T* const near = x.at(x.product.bases[kIsInterior ? 1 : step->part], int64_t{slice.origin} + step->offset);
     const Stored* const entries = step->place == Diagonal::kNoPlace ? others : own + step->place;
-    prefetch_entries(entries);
-    if (step->is_image) {
-      rows.add_image(step->mask, entries, entries + width, step->shift, near);
-    } else if (step->place != Diagonal::kNoPlace || step->mask == kAllLanes) {
+    __builtin_prefetch(entries + kMirrorRowsAhead);
+    if (step->place != Diagonal::kNoPlace || step->mask == kAllLanes) {
       rows.add_padded(step->mask, entries, near);
     } else {
       Stored lanes[kSliceRows] = {};
@@ -348,8 +287,6 @@ template <class T, class Stored, bool kIsInterior>
 void multiply_stored(const PackedProduct& given) {
   const PackedProduct product = given;  // No store can change a copy.
   const Parts<T, kIsInterior> x{product};
-  // Images are fetched some whole slices ahead.
-  const int64_t width = product.mirror_vectors * kSliceRows, ahead = width > 0 ? (256 / width + 1) * width : 0;
   for (const Slice* slice = product.slices; slice < product.slices + product.count; ++slice) {
     T* out = static_cast<T*>(product.out) + slice->first_row;
     const int32_t place = product.places[slice - product.slices];
@@ -357,7 +294,7 @@ void multiply_stored(const PackedProduct& given) {
     const int32_t* words = product.words + slice->first_word;
     const int64_t rows = product.rows - slice->first_row;
     if (place == EntriesHeader::kMirrored) {
-      write_adjacent(out, rows, sum_mirrored(*slice, entries, words, ahead, x));
+      write_adjacent(out, rows, sum_mirrored(*slice, entries, words, x));
       continue;
     }
     if (place > EntriesHeader::kMirrored) {

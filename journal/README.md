@@ -90,6 +90,7 @@ Older entries use the names of their day; [proof.md](proof.md#names) gives today
 | [short-axes.md](short-axes.md) | Unrolling short axes, running chains in strips, and the limits by hand |
 | [solvers.md](solvers.md) | Ready solvers: GMRES with one pass over its basis, the default forms, and triangular sweeps |
 | [hard-systems.md](hard-systems.md) | Scaled rows, singular systems, breakdowns and bad guesses in the Krylov solvers |
+| [mirrored-diagonals.md](mirrored-diagonals.md) | Symmetric matrices kept once with the same bits, equal slices shared, and the layout that lost |
 | [multigrid.md](multigrid.md) | Algebraic multigrid with static shapes, set up in the run |
 | [multigrid-divided.md](multigrid-divided.md) | Multigrid on separate workers: products in one pass and in turns, whole nodes, pages shared between sizes, and a set-up that is kept |
 | [lobpcg-guesses.md](lobpcg-guesses.md) | How `lobpcg` finds what its guess lacks, and what that costs |

@@ -70,9 +70,30 @@ A later solve on 64³ took 0.32 s, against 1.1 before and 0.20 for PETSc.
 `vmap` keeps its batch first, so every sparse product transposed its columns, and could no longer pick its rows in place. Solvers now keep the batch last.
 Eight columns took 0.93 s against 1.77 one by one for `cg`, 1.11 against 1.86 for `minres`, and 1.25 against 2.09 for `bicgstab`. For `gmres` they took 7.1 against 2.1, as its basis is transposed, so it takes long columns in turn.
 
+## From the script's start
+
+Seconds on three cores of a machine whose load was 25 to 160, in single runs. No change here alters a bit.
+
+| Change | A million rows of 7 points | A bracket of 180,000 rows |
+| --- | --- | --- |
+| One machine's team is taken without compiling for separate workers. Each such plan worked out the finest level's slots in the compiler. | Compiling 0.9 to 0.2, and 440 MiB less | 0.8 or more to 0.3, and 880 MiB less |
+| A turn's overlapping touches are joined before a team's turns are ordered. Loops over blocks had 56 for each turn. | None | Loading 2.0 to 0.5 |
+| The tables that turns fill start from an operand. As zeros, those of all levels were made at once. | The worker 1,440 to 1,145 MiB | None |
+
+`strongest_link` also has fewer instructions, which wasn't timed by itself. On four idle cores, in two turns, the whole script then took 3.1 and 3.8 s against PETSc's 2.0 and 2.0; the bracket 7.0 and 7.1 against 5.6 and 5.8; and the fibres 2.3 and 2.5 against 1.4 and 1.6.
+About 1.5 s of ours go to importing, starting the cluster, uploading and loading. For 3.4 million rows all processes hold 4.9 GiB, from 5.9, and PETSc's hold 2.9.
+
+What failed:
+
+- **Linking a plan's tapes on several threads.** They wait for the worker's one arena of `malloc`.
+- **Giving back the scratch's pages as the pool grows.** The block that makes the peak is the one that needs them.
+- **Tighter loops for slots.** They wait for memory, so only `float32` gained much: 15 to 35% of those products. With blocks it looks unsafe, as an aggregate's basis is unscaled and may be nearly dependent.
+- **Other cycles.** The finest level's aggregates set the count. Degree 4 on each coarse level took 27, 45 and 41 iterations on small copies of the layers, fibres and bracket, against 27, 50 and 42. A W-cycle took 26, 45 and 41, and Jacobi's step on the first two levels 54, 79 and 81.
+
 ## Next
 
-- The time from a script's start is still well behind PETSc's. A fifth of the set-up is clearing fresh pages. For the bracket, 2 s go to ordering a team's turns while the plan loads.
+- The time from a script's start is still behind PETSc's. Clearing fresh pages is up to half of the set-up.
+- Products of slots are half of a cycle, at 2.4 ns an entry against 0.5 when packed. Packing them pays only if a team shares that work.
 - Rounds over rows in the compiler, in place of turns.
 - Blocks of `float32` in the cycle, which would save a third of the slots' bytes.
 - A product of slots with a narrow table, of a sixth of the size of the other arrays, kept about 20 MB on each of 16 workers in `test_no_cliffs.py`. The cause wasn't traced, and that row has a wide table.

@@ -25,7 +25,9 @@ bool fills_bus(const Target& target) {
   for (size_t rank = 0; rank < target.machines.size(); ++rank)
     cores += target.machines[rank] == machine ? target.team_of(rank) : 0;
   const MachineSpeed speed = target.speed_of(machine);
-  return cores * speed.core_bytes_a_ns > speed.machine_bytes_a_ns;
+  // Even a few cores get a little less together than each does alone.
+  constexpr double kLeastExcess = 1.5;
+  return cores * speed.core_bytes_a_ns > kLeastExcess * speed.machine_bytes_a_ns;
 }
 
 class Packer {

@@ -110,6 +110,34 @@ TEST(Cores, AGraphsLastRunsTellWhetherItIsShort) {
   }
 }
 
+TEST(Cores, RunsOfAGraphThatIsAlwaysShortTakeNoSlotUntilTheyStay) {
+  World world(1);
+  const auto executing_of = [&](int count) {
+    std::vector<RunId> runs(count);
+    for (RunId& run : runs) run = world.submit(taking(0.01, "ann"));
+    const auto queued = std::ranges::stable_partition(runs, [&](RunId run) { return world.executing(run); });
+    for (const RunId run : queued) world.ask(call::Cancel{run});
+    runs.erase(queued.begin(), queued.end());
+    return runs;
+  };
+  for (int round = 0; round < 3; ++round) {
+    const std::vector<RunId> runs = executing_of(5);
+    EXPECT_THAT(runs, SizeIs(3));
+    for (const RunId run : runs) finish_after(world, run, 10ms);
+  }
+  const std::vector<RunId> runs = executing_of(40);
+  EXPECT_THAT(runs, SizeIs(16));
+  for (const RunId run : runs) finish_after(world, run, 1ms);
+
+  const std::vector<RunId> staying = executing_of(4);
+  world.pass(1s);
+  EXPECT_THAT(executing_of(1), SizeIs(0));
+  finish_after(world, staying.front(), 1s);
+  for (const RunId run : std::span(staying).subspan(1)) world.ask(call::Cancel{run});
+  world.pass(1s);
+  EXPECT_THAT(executing_of(5), SizeIs(3));
+}
+
 /// Twelve users submit again and again to eight cores. Gives the width of most runs in the end.
 size_t width_when_busy(World& world, const std::map<size_t, Duration>& takes) {
   std::map<RunId, Duration> running;
@@ -144,11 +172,28 @@ TEST(Cores, ABusyClusterFindsTheWidthThatWastesLeastAndAnIdleOneGivesTheQuickest
   }
 }
 
+TEST(Cores, NoWidthIsTriedThatWouldOverflowTheCachesManyTimes) {
+  World world(32);
+  Job job = taking(1, "ann", 32);
+  job.bytes = 80 << 20;
+  job.working_bytes = 12 << 20;
+  std::vector<RunId> runs;
+  for (int user = 0; user < 40; ++user) {
+    job.user = std::to_string(user);
+    runs.push_back(world.submit(job));
+  }
+  for (const RunId run : runs) {
+    const size_t width = world.crew(run).size();
+    ASSERT_GE(width, 4);
+    finish_after(world, run, width == 4 ? 400ms : 250ms);
+  }
+}
+
 TEST(Cores, ABusyMachineTakesNoMoreRunsThanItsCachesHold) {
   for (const uint64_t mebibytes : {1, 20}) {
     World world(32);
     Job job = taking(1, "ann", 32);
-    job.bytes = mebibytes << 20;
+    job.working_bytes = static_cast<double>(job.bytes = mebibytes << 20);
     const RunId first = world.submit(job);
     std::vector<RunId> runs;
     for (int user = 0; user < 40; ++user) {

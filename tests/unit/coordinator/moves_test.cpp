@@ -483,6 +483,88 @@ TEST_F(Moves, ARunWidensWhenMachinesJoinUnlessItChoseItsWidth) {
   }
 }
 
+/// A run whose checkpoints are slow to reach partners is about to widen.
+class LargeMoves : public Moves {
+ protected:
+  explicit LargeMoves(std::optional<double> checkpoint_every = {}) {
+    for (size_t i = 4; i < 8; ++i) world_.crash(i);
+    world_.copy_bytes = 120 << 20;
+    world_.quick_cost = 1s;
+    world_.durable_cost = 1min;
+    world_.store_slow = true;
+    Job job = heavy(8);
+    job.options.checkpoint_every = checkpoint_every;
+    run_ = world_.submit(job);
+    takes_checkpoints = false;
+    work(60s);
+    world_.checkpoint(run_, {kOuter, {}, 1});
+    for (size_t i = 4; i < 8; ++i) world_.join(i);
+    work(8s);
+    for (FakeWorker& worker : world_.workers) worker.spreads = false;
+  }
+
+  void reach_checkpoint() { world_.checkpoint(run_, {kOuter, {}, 2}); }
+  int64_t resumed_from() const { return world_.order(run_).resumes.at(0).name.iteration; }
+
+  World& world_ = start(8);
+  RunId run_ = 0;
+};
+
+TEST_F(LargeMoves, WaitForTheRecordButForNoSecondCopy) {
+  world_.hold_saves = true;
+  reach_checkpoint();
+  work(1s);
+  EXPECT_EQ(world_.record(run_).attempts, 1);
+  world_.hold_saves = false;
+  world_.settle();
+  ASSERT_THAT(world_.crew(run_), SizeIs(8));
+  EXPECT_EQ(resumed_from(), 2);
+  for (const protocol::SpreadCopy& order : world_.workers[0].unanswered) EXPECT_NE(order.copy.name.iteration, 2);
+  work(1s);
+  EXPECT_NEAR(world_.view(run_).work_at_risk->any, 10, 1.5) << "since the one before";
+}
+
+class LargeMovesWithRareCheckpoints : public LargeMoves {
+ protected:
+  LargeMovesWithRareCheckpoints() : LargeMoves(/*checkpoint_every=*/10) {}
+};
+
+TEST_F(LargeMovesWithRareCheckpoints, SoonTakeAFreshOne) {
+  reach_checkpoint();
+  ASSERT_EQ(world_.record(run_).attempts, 2);
+  EXPECT_EQ(world_.order(run_).intervals.at(kOuter), 3s);
+}
+
+TEST_F(LargeMoves, FallBackOnTheCheckpointBeforeIfAHolderIsLost) {
+  reach_checkpoint();
+  ASSERT_EQ(world_.record(run_).attempts, 2);
+  world_.crash(1);
+  work(1s);
+  EXPECT_EQ(resumed_from(), 1);
+}
+
+TEST_F(LargeMoves, GoOnFromTheirCheckpointUnderTheNextScheduler) {
+  reach_checkpoint();
+  ASSERT_EQ(world_.record(run_).attempts, 2);
+  world_.replace_scheduler();
+  for (size_t i = 0; i < 8; ++i) world_.join(i);
+  world_.pass(3s);
+  EXPECT_EQ(resumed_from(), 2);
+}
+
+TEST_F(LargeMoves, SettleTheirCheckpointIfTheyAreCalledOff) {
+  world_.hold_saves = true;
+  reach_checkpoint();
+  world_.crash(7);
+  world_.hold_saves = false;
+  world_.settle();
+  EXPECT_THAT(world_.workers[0].paused, IsEmpty());
+  const size_t settled = world_.workers[0].settled.size();
+  world_.finish_writes();
+  EXPECT_THAT(world_.workers[0].settled, SizeIs(settled + 1));
+  EXPECT_EQ(world_.record(run_).attempts, 1);
+}
+
 TEST_F(Moves, ARunThatHasStoppedToWidenNeedsNoCompilerThoughTheClusterChanges) {
   World& world = start(9);
   for (size_t i = 2; i < 9; ++i) world.crash(i);
@@ -616,6 +698,30 @@ TEST_F(Moves, ARunThatANewMachineSuitsBetterDoesNotMoveForItsOldPlan) {
   }
   const RunRecord record = world.record(run);
   for (const Move& move : record.moves) EXPECT_NE(crews[move.attempt], crews[move.attempt + 1]) << move.reason;
+}
+
+TEST_F(Moves, RunsThatClaimCoresSideBySideStayUntilTheirClaimsEnd) {
+  for (const bool has_company : {false, true}) {
+    World& world = start_uneven({1, 1, 8}, {});
+    work_seconds = 0.002;
+    world.ask(call::Drain{"m2"});
+    work(1s);
+    const Job job{.devices = 8, .work_us = 2000}, narrow{.devices = 8, .work_us = 2000, .options = {.workers = 1}};
+    const RunId timed = world.submit(narrow);
+    work(10s);
+    protocol::AttemptFinished result = world.result_of(timed, 0);
+    result.effort = {10, 10};
+    world.say(world.crew(timed).at(0), result);
+    if (has_company) world.submit(narrow);
+    const RunId run = world.submit(job);
+    ASSERT_TRUE(world.executing(run));
+    work(1s);
+    world.ask(call::Drain{"m2", false});
+    work(15s);
+    EXPECT_EQ(world.record(run).moves.empty(), has_company);
+    work(30s);
+    EXPECT_THAT(world.record(run).moves, SizeIs(1));
+  }
 }
 
 TEST_F(Moves, ARunTakesASlowMachineIfItLacksTheMemoryWithout) {

@@ -30,6 +30,16 @@ On 32 idle EPYC cores. Each figure is one run, with all the other changes in, an
 | Processor seconds in 11 s of checkpoints: the kernel apart from copies; OpenSSL | 39; 13 | 19; 12 |
 | Iterating after a loss | 1.1 s | 0.8 s |
 
+With everything in, three runs of 80 s gave these. The older figures are from another such machine, and not by turns.
+
+| | Before | Now |
+| --- | --- | --- |
+| Useful time | 52, 55, 57% | **58, 61, 71%** |
+| From the second loss on | 57, 63, 64% | 67, 74, 83% |
+
+**So the aim of 70% is missed in two runs of three.** The pace that these are shares of is timed for 5 s, and was 12.1 to 13.6 iterations a second; the best share had the lowest. All three made 750 to 822 iterations.
+The first loss costs 12 to 14 s. A later one is noticed in 0.1 s, iterates after 0.6 to 0.8, and is back where it was after 1.4 to 5.4. Checkpoints come every 4 to 5 s.
+
 The spare copies, the price and the restart weren't timed one by one. With two machines on four shared cores, zeroing took 7 to 12 processor seconds in 13 s of checkpoints, and OpenSSL 4 to 5.
 
 ## Full links
@@ -48,7 +58,7 @@ Reno from the start lost by reasoning: nothing bounds a write to the store as it
 
 A move paused until every share had a second copy. Now a run whose checkpoints cost over 0.25 s only puts the last on record, and the next attempt reads it from where it was taken. The one before stays, so a fault costs what it would have without the move.
 That needs room for two more copies, and no holder that is drained or stopping. The pause is then the newcomer's read, and a fresh checkpoint follows while the run computes.
-The simulator's states are too small to get there. With the bound taken out, 2,300 of its seeds passed. Sending the paused checkpoint in the background was only reasoned about: it would share the leaver's link with the read that all wait for.
+The simulator's states are too small to get there. With the bound taken out, all its seeds passed. Sending the paused checkpoint in the background was only reasoned about: it would share the leaver's link with the read that all wait for.
 
 ## The 64 machines
 

@@ -69,11 +69,13 @@ These options are reckoned in that way, from *C* = 3.3 s, a transfer of 8.8 s an
 | --- | --- | --- |
 | Send only what has changed | 87% | The state is CG's three vectors, which all change in each iteration. What a loop only reads is in no checkpoint. |
 | Send only while the machine waits: at best *C* = 1 s, and a transfer of 26 s | 89% | The slowest machine waits for a third of the time, and that is when its sums need the link. [Pacing](checkpoint-costs.md) never gained on real machines, and a gentle transfer there once cost 9 s. |
-| Halve *C* and the transfer, by less processor time or without the slowest machines | 91% | Built, as above. The cost follows the slowest machine's cores. |
+| Halve *C* and the transfer, by less processor time or without the slowest machines | 91% | Tried, as above, on the guess that the cost follows the slowest machine's cores. |
 | [Replay the lost share](useful-time.md) | 92 to 93% | It needs attempts that outlive a member, and still misses. |
 | *C* = 0.5 s; 0.2 s, with a stall of 6 s | 93.5%; 94.8% | **So no checkpoint that needs 8.8 s on its link gives 95%.** |
 
-Two other things seen there were as designed. A wide run's first checkpoint is due after Young's 62 s, and counts 9 s later. At 40 s it would cost 1.2 s more, and save 1.5 in expectation, and shorter runs would pay for nothing.
+**On 64 other machines, with links of 25 to 45 MB/s, no gain was seen.** With one cut each, the old and the new build both fell from about 4 iterations a second to 3, and their checkpoints counted after 9 to 17 s. The cut cost the new one a single attempt, and the old one two. Neither had taken a checkpoint in its first 54 s.
+
+Two other things seen on the earlier ones were as designed. A wide run's first checkpoint is due after Young's 62 s, and counts 9 s later. At 40 s it would cost 1.2 s more, and save 1.5 in expectation, and shorter runs would pay for nothing.
 And `work_at_risk` counts no checkpoint that one more loss could take. So until a weakened one is mended, it is all the work since the last durable one, which fits the 232 s. It now stops at an older quick one that is still held twice.
 
 ## Wrong guesses

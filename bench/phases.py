@@ -77,6 +77,7 @@ def describe(timeline: Path, names: list[str], submitted: float) -> str:
             raise ValueError("the timeline holds only the start of this run: give it fewer iterations")
         by_rank[event["pid"]].append(event)
     teams = [Team(name, by_rank[rank], submitted) for rank, name in enumerate(names)]
+    teams = [team for team in teams if team.looping]  # A grid may have no piece for the last few.
     ends = {
         "compiled and loaded": [team.blocks[0].start for team in teams],
         "work before the loop": [team.looping[0].start for team in teams],

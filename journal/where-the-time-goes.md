@@ -174,6 +174,57 @@ The second column came first, and by my mistake: the cuts emptied those machines
 
 **Also found.** Seven of the eight losses [cost two attempts](bugs/restart_takes_the_lost_machine_again.md). And `work_at_risk` once said 232 s, where no loss cost over 27; I didn't find why.
 
+## With measured lags, one pass on four cores, and fewer packets
+
+**The question, before the machines were started.** Hosts that take whole machines' time can't be imitated faithfully. Does the scheduler now find those machines within a run, and is it better to leave them out or to give them smaller pieces?
+Does the one pass with one sum pay there? What do the other wide programs gain from fewer packets, against 0.4.1 on the same machines?
+
+These were other machines again, with links of 15 to 46 MB/s. Every run had the bits of 0.4.1's, which agree with MPI's checksum to 14 digits. **The limit** is about 32 ms an iteration, or 5.4 s, by the earlier machines' figures.
+
+| 170 iterations, seconds from submit to result | In the order that they ran | MPI's loop over that |
+| --- | --- | --- |
+| MPI's loop, after the first build and amid the second | 17.6, 18.1 | |
+| 0.4.1, with `--workers 256` | 32.9 | 0.54 |
+| `ae369d01`, with `--workers 256`: smaller pieces only | 17.8, 18.1 | 1.0 |
+| `ae369d01`, by default: 55 to 58 machines | 19.4 with no lag known, 17.1, 14.5 | 0.9 to 1.2 |
+| `57fc9ab5`, by default | 18.2 with no lag known, 19.7, **11.3, 10.9, 11.9,** 18.4 | **0.9 to 1.7**; the median is 1.2 |
+| The machines that those took | 64, 60, 49, 47, 55, and 50 after beginning again | |
+
+Between the builds, slow machines got smaller pieces still, and `x` moved into the one pass.
+
+| One run of 80 iterations, with a timeline | `ae369d01`, after three idle minutes | `57fc9ab5`, after four runs |
+| --- | --- | --- |
+| Machines with a piece; seconds to the result | 64; 12.6 | 45; 5.6 |
+| **Seconds until half, 90% and all had finished** | From the first event | From submitting |
+| Compiling and loading | 0.09, 0.15, 0.29 | 0.46, 0.49, 0.51 |
+| The work before the loop | 1.37, 1.38, 1.39 | 0.61, 0.65, 0.66 |
+| The loop | 10.82, 10.84, 10.84 | 5.28, 5.33, 5.34 |
+| The work after it | 10.84, 10.85, 10.99 | 5.30, 5.34, 5.36 |
+| **Percent of the loop: the median machine (least to most)** | | |
+| Computing | 27 (7-82) | 56 (32-69) |
+| Waiting for a sum or a decision | 67 (14-91) | 42 (22-66) |
+| Waiting for a halo | 3 (0-41) | 1 (0-16) |
+| Sending, receiving and choosing work | 0.8 (0.4-2.4) | 1.7 (0.7-2.8) |
+| **Milliseconds of an iteration: typical, and the slowest 1%** | | |
+| From one to the next | 98, 489 | 51, 174 |
+| The median machine computes | 25, 145 | 30, 55 |
+| That iteration's slowest machine computes | 94, 447 | 44, 168 |
+| Machines that were slowest at some time | 11 | 26 |
+
+**Leaving machines out beats smaller pieces, and the tail goes once a quarter are out.** Then a typical iteration is twice as quick as MPI's mean one. But it took two runs to learn that many, and machines turn slow within minutes, so half the runs gained nothing.
+
+| `bench.wide --clusters 64x4`, ms an iteration | 0.4.1 | `ae369d01`, with uneven pieces | `8940656e` | `57fc9ab5` |
+| --- | --- | --- | --- | --- |
+| `implicit_heat` | 149 | 90 | | 76 |
+| `hub_ranks` | 557 | 919 | 558 | 1,501, 667, 551 |
+| `drifting_charges` | 7,241 | 7,729 | | 4,242 |
+
+Each is one run. The last column's first runs also compared bits. Uneven pieces hurt the programs that their links bind, so those keep even ones since. I don't know why one run of `hub_ranks` took 1,501.
+
+`bench.losses --workers 256 --points 4000000 --trips 900` on `8940656e`, with four cuts of power 55 s apart, gave the undisturbed digest, and each cut cost one attempt. But **only 43% of it was useful.** Its pieces were uneven, its spare was the slowest machine,
+and after the first cut it made 0.7 to 3.1 iterations a second, where it had made 5.1. I first suspected Reno. With even pieces and one cut, that build and `582655d2` were alike: 4 a second before, iterating 3 s after the cut, and then 3 a second,
+with checkpoints that counted after 9 to 17 s. Neither had a checkpoint in its first 54 s. So the cheaper checkpoints gained nothing that these links show, and no useful share at one loss in ten minutes came of these runs.
+
 ## On one machine
 
 The heavy main job on 32 idle EPYC cores, with checkpoints on, beside Open MPI at its best. Each figure is the median of three turns, with their range. The new build is `09046f4a`, with the profile in it.
@@ -190,11 +241,11 @@ With tiles and streaming stores alone, at `bd835c37`, the heavy job made 1.18 (1
 
 ## What stands in the way
 
-1. **Machines that are slow as a whole,** for about 80 of 150 ms. They must be left out, or get smaller pieces, within a run of 25 s. Each run's profile names them.
-2. **Two sums and three passes on small machines.** The one pass is bound by four cores' arithmetic, and its price leaves out that a sum waits for the slowest machine.
-3. **Checkpoints on slow links** take a sixth of the time when faults are frequent. Only replaying a lost share would avoid that.
+1. **Machines that turn slow.** A run is quick only if they were known before it began, or it begins again soon. The set changes within minutes.
+2. **Writes.** On 32 cores the one pass is within a tenth of what the bus takes for its three written arrays. Twice MPI needs [iterations that store nothing](weaves.md).
+3. **Checkpoints on slow links** take a quarter of the time when faults are frequent. Even replaying a lost share would [reach only 93%](cheap-losses.md).
 
-## Other figures of that build
+## Other figures with pipelines
 
 At `1af5d28b`, on 32 idle EPYC cores, three turns each. Only the first row ran beside 0.4.1. No answer was wrong.
 
@@ -204,8 +255,3 @@ At `1af5d28b`, on 32 idle EPYC cores, three turns each. Only the first row ran b
 | 2 GiB and a loss every 20 s, for 80 s: useful time; from the second loss on | 52, 55 and 57%; 57, 63 and 64%. At `bd835c37` another machine gave 59 to 75%, so this may be a regression. | 70% |
 | Tiny runs among main jobs on four cores: the worst second's median after a worker machine dies; after the scheduler does | 0.04 to 0.08 s; 4.8 to 4.9 s. The percentiles weren't kept. | A p99 of 5 s; 8 s |
 | `bench.stencils`, ms an iteration: Jacobi in 2D and 3D; waves | 1.46, 2.80; 1.86, 4.67. [Without pipelines](pipelines.md), 7.05, 8.94; 9.47, 11.9. | 2.5 times a plain sweep |
-
-## With measured lags, one pass on four cores, and fewer packets
-
-**The question, before the machines were started.** Hosts that take whole machines' time can't be imitated faithfully. Does the scheduler now find those machines within a run, and is it better to leave them out or to give them smaller pieces?
-Does the one pass with one sum pay there? What do the other wide programs gain from fewer packets, against 0.4.1 on the same machines?

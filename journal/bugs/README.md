@@ -11,17 +11,18 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Lost data | **[A snapshot of a running etcd](snapshot_of_a_running_coordinator.md)** where the extra voter was declined (the test is in `tests/voters`), **[a lone coordinator's rollback](lone_coordinator_serves_a_rolled_back_disk.md)**, **[a mount that nothing names](output_lands_under_a_mount_that_all_lack.md)**, and an S3 server that is replaced just after [its probe](../trusting-an-s3-server.md) |
 | Privacy | That seals never expire was [only argued to be sound](workers_reach_others_objects.md). |
 | Lost work | [Only recomputed](../recomputed-work.md): **one worker machine**, **[a worker's stop while the store and then the scheduler fail](stops_while_the_store_is_down.md)**, [a long iteration after quick ones](stop_gives_up_on_a_long_iteration.md), and [a killed Python](killed_python_leaves_its_dir_locked.md) |
-| Wrong values | **[Tables with another's bytes](table_guess_wins_over_a_rival.md)**, **[PyTorch state outside Python, a logger's level, and a count read through `vars`](../rehearsing.md)**, and [equal damage in two answers from S3](s3_reads_without_tls_go_unchecked.md) with `unchecked_http` |
+| Wrong values | **[Tables with another's bytes](table_guess_wins_over_a_rival.md)**, **[PyTorch state outside Python, or in a library's settings](../rehearsing.md)**, and [equal damage in two answers from S3](s3_reads_without_tls_go_unchecked.md) with `unchecked_http` |
 | Coordinators | **[third_does_not_vouch_after_a_backup](third_does_not_vouch_after_a_backup.md)** (no fix is possible), **two empty disks of five** without a sixth voter, **[logs that differ after a leader's snapshot](snapshot_of_a_running_coordinator.md)**, and [a script that leaves etcd behind](etcd_wrapper_never_restarts.md) |
 | The scheduler | [A takeover that needs the only copy](takeover_waits_for_paused_machine.md) |
 | PyTorch | **A stored fake tensor that other threads meet**, **a cache that an eager call fills**, **[a counter that times a logging function of your own](torch_counts_of_calls.md)**, and extra state that holds a string |
 | Figures | [`planned_bytes`](figures_run_ahead_of_the_record.md) |
 | Refusals | [An unused weight beside what looks like a cache](imports_miss_more_spellings.md), and a large NumPy array that each call of a PyTorch model changes |
 | Memory | Several requests at a coordinator that is refused memory. The budget for reads leaves out files' metadata, runs that start meanwhile, and the store's traffic. |
-| Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`), **a cut of two workers' ports on lossy links**, and **[a starved connection to the store](starved_connection_fails_a_write.md)** |
+| Links | **[two_machines_blame_the_sound_one](two_machines_blame_the_sound_one.md)** (its test is in `tests/faults`) and **a cut of two workers' ports on lossy links** |
 | Drains and moves | **[A map whose rows all end late](finite_map_loses_all_its_work.md)** |
-| Restarts | [A restart takes the lost machine again](restart_takes_the_lost_machine_again.md), and `work_at_risk` that was [once far too high](../where-the-time-goes.md) |
-| Speed | Forecasts on data with NaN, and two pipelines with sums (180 x 3 x 7,853, and complex 136 x 260 x 113), each timed only on a busy machine |
+| Solvers | **[A huge null vector in a guess](a_huge_null_vector_in_a_guess.md)** |
+| Restarts | **The work before the loop** is done again |
+| Speed | Loops whose state is three to four times the caches. Forecasts on data with NaN, and two pipelines with sums, were once slower: [new programs of those kinds aren't](../weaves.md), but the first weren't kept. |
 | Loading | [A block of very many large loops](../tiles.md#next) that are no pipelines is slow for a team to link |
 | Quota | **[Chunks that nothing names](ways_past_the_quota.md)**, and **a run that logs quickly** |
 | Files | **[A held call that lands after its run's end](late_attributes_take_the_path.md)**, and **half_made_store_stays_behind_a_balancer** |

@@ -83,9 +83,10 @@ def seed_passes(seed, known_failure):
     return done.returncode == 0
 
 
-@known_issue
+@elusive_issue
 def test_cut_in_one_direction_repeats_three_long_iterations():
-    """This seed's loop has two levels, iterations of 1.67 s and an interval of 1 s."""
+    """This seed's loop has two levels, iterations of 1.67 s and an interval of 1 s. Its cut must hit a save, and any
+    change to the scheduler's messages moves it. No other seed up to 12,600 shows it."""
     assert seed_passes(7008, "rework: 5.00 s is done twice")
 
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 from issue_support import (Network, at_worst, checkpointed, churn, elusive_issue, has_ended, iterating, iteration,
-                           known_issue, reach, succeeds, traced)
+                           reach, succeeds, traced)
 from launch_support import processes
 from testbed import run, wait_until
 

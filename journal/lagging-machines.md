@@ -51,6 +51,24 @@ With real processes, 12 machines in namespaces each had a quarter of a core by c
 
 The 30 s was probably a first checkpoint at 2 s. That starves the slow machines, and nothing is measured meanwhile.
 
+## Swaps
+
+A restart [gave a slow spare a large piece](bugs/restart_gives_a_slow_spare_a_large_piece.md), and a run with 384 MiB on each machine waited for one of them for 50 s, beside an idle spare.
+
+| For a restart | Verdict |
+| --- | --- |
+| Go back to even pieces | Only reasoned about. All the state travels, for 9 to 17 s on those links, and again for the next cuts. |
+| Count a lag as strain | Only reasoned about. It gives a quick machine two pieces, and then needs a move too. |
+| Sort all the pieces anew | It is the quickest order, but most machines would differ from their last by noise. |
+| **A chain of swaps** | Built. A piece that takes a tenth longer than in that order goes to a free machine, or in the place of the smallest that it can displace, a hub's last. A piece goes by its lag to the power of 1.3, so each machine can bear the next size. |
+| **New cuts** | Built, for when swaps leave it 1.5 times slower than planned, or slower than even pieces. That is so if machines are either quick or very slow. It waits at most 3 s for the compiler. |
+
+A run under way tries swaps first, and compiles only if they give under three quarters of the possible gain.
+
+**The price of a move** counted the state's travel twice, though it now [waits for no second copy](cheap-losses.md). It also multiplied the largest share by the worst lag, though that machine has a small share. And swaps that move few ranks now count half of that travel.
+For 384 MiB, a quickest link of 220 MB/s and a lag of 3.5, a swap is priced at 7 s and new cuts at 13, where both were 26. Bare TCP took 8 s for that on the slowest of 64 links.
+
+With scripted workers (`swaps_test.cpp`), 29 of 65 machines lag. After a loss, at most six ranks change machines, and the slowest computes for under 1.3 times as long as before, where it was 3.5 times.
 ## Wrong guesses
 
 - **Lags can be measured during a checkpoint.** Sound machines then seemed twice as slow, and sat out. Such times are now skipped, for up to 15 s.
@@ -60,10 +78,9 @@ The 30 s was probably a first checkpoint at 2 s. That starves the slow machines,
 
 ## Next
 
-- **Restarts ignore lags.** `redeal` gives a lost machine's piece to a spare, which is by now the slowest machine, and a restart may reuse an uneven plan in another order. On the 64 machines, with `workers=256`, restarts then made 0.7 to 2.5 iterations a second for 165 s,
-  against 5.1 before the loss and 3 to 4 with even pieces. The cause wasn't traced. A restart should price its lineup by `iteration_on`, and cut anew if that pays.
-- **A move with a large state is priced too high.** Its travel is doubled and scaled by the worst lag, so it needs a minute to pay. One long run waited for a single machine for 50 s beside an idle spare. Swapping that one under the same plan would be cheap.
+- Swaps and restarts with new cuts haven't run on separate machines.
+- A grid may leave its last ranks with no piece: 1 of 65, or 2 of 47. They are the slowest, which is right, but they stay members, so their loss restarts the run and they are no spares.
 - **Move cuts within an attempt.** Shifting a few rows between neighbours would follow a machine that turns slow after 10 s, which no restart repays.
-- Deal an earlier plan to the machines by their new order, which saves a compile of 0.6 to 1.8 s. Put the hubs of sums on the quickest.
+- A start could deal an earlier plan by swaps too, which saves a compile of 0.6 to 1.8 s. Put the hubs of sums on the quickest.
 - A run of a few seconds can begin again just before its end. The graph's earlier runs could warn of that.
 - Lags end with their scheduler, and only its log shows them.

@@ -1,53 +1,13 @@
-#include <random>
+#include "unit/coordinator/lags.h"
 
-#include "unit/coordinator/moves.h"
+#include <gtest/gtest-spi.h>
+
+#include <random>
 
 namespace loomsplit::coordinator {
 namespace {
 
 using ::testing::SizeIs;
-
-/// As on 64 virtual machines: the median one computes for 34 ms of an iteration, and all wait for 37.
-class Lags : public Moves {
- protected:
-  static constexpr size_t kMachines = 64;
-  static constexpr double kSlow = 3.3;
-
-  World& start_machines(size_t machines = kMachines) {
-    cuts_follow_paces = true;
-    work_seconds = 0.034 * static_cast<double>(machines);
-    wait_a_worker = 0.037 / static_cast<double>(machines);
-    return *(world_ = &start(machines));
-  }
-
-  Job job(std::string user = "ann") const {
-    return {.devices = 1024, .work_us = 1e6 * work_seconds, .user = std::move(user), .cuts = Job::Cuts::fine};
-  }
-
-  /// The seconds for which the machine that all wait for computes.
-  double slowest(RunId run) {
-    double most = 0;
-    for (const auto& [worker, seconds] : work_of(run)) most = std::max(most, seconds * slowdown[worker]);
-    return most;
-  }
-
-  bool uses(RunId run, size_t worker) const { return std::ranges::count(world_->crew(run), worker) > 0; }
-
-  void slow_down_some() {
-    for (const size_t worker : {3, 11, 20, 33, 41, 57}) slowdown[worker] = kSlow;
-    for (const size_t worker : {5, 17, 48}) slowdown[worker] = 1.7;
-  }
-
-  RunId run_for(Duration time, const Job& job) {
-    const RunId run = world_->submit(job);
-    work(time);
-    world_->finish(run);
-    return run;
-  }
-
- private:
-  World* world_ = nullptr;
-};
 
 TEST_F(Lags, AYoungRunBeginsAgainWithoutSlowMachinesAndWithSmallerPiecesForMilderOnes) {
   for (const bool has_checkpoints : {true, false}) {
@@ -167,6 +127,71 @@ TEST_F(Lags, AMachineIsNotSlowForBeingShared) {
   EXPECT_EQ(world.record(run).attempts, 1);
   for (const RunId each : {run, other}) world.finish(each);
   EXPECT_NEAR(work_of(world.submit(all)).at(shared), 0.034, 1e-6);
+}
+
+TEST_F(Lags, NorJustAfterTheOtherRunHasEnded) {
+  World& world = start_machines(12);
+  Job all = job();
+  all.options = {.workers = 12, .checkpoint_every = 0};
+  const RunId run = world.submit(all);
+  const RunId other = world.submit({.devices = 1, .work_us = 1e5, .user = "bob", .options = {.checkpoint_every = 0}});
+  const size_t shared = world.crew(other).at(0);
+  slowdown[shared] = 3;
+  work(11s);
+  ASSERT_TRUE(uses(other, shared));
+  world.workers[shared].beating = false;
+  work(400ms);
+  world.workers[shared].beating = true;
+  world.finish(other);
+  slowdown[shared] = 1;
+  work(1500ms);
+  world.finish(run);
+  EXPECT_NEAR(work_of(world.submit(all)).at(shared), 0.034, 1e-6);
+}
+
+/// A known issue: the scheduler looks at who shares a machine only four times a second.
+TEST_F(Lags, AMachineIsTakenForSlowBesideRunsThatComeAndGoUnseen) {
+  World& world = start_machines(12);
+  Job all = job();
+  all.options = {.workers = 12, .checkpoint_every = 0};
+  const RunId run = world.submit(all);
+  size_t shared = 0;
+  for (int tick = 0; tick < 20; ++tick) {
+    const RunId brief = world.submit({.devices = 1, .work_us = 0.01, .user = "bob"});
+    slowdown[shared = world.crew(brief).at(0)] = 1.4;
+    world.finish(brief);
+    work(kTick);
+  }
+  world.finish(run);
+  const double piece = work_of(world.submit(all)).at(shared);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(piece, 0.034, 1e-6), "piece");
+}
+
+TEST_F(Lags, AMachineThatTurnsSlowDuringTheCompileDoesNotSpoilTheNewCuts) {
+  World& world = start_machines();
+  slow_down_some();
+  const RunId run = world.submit(job());
+  world.hold_compiles = true;
+  work(2s);
+  slowdown[world.crew(run).at(0)] = 4;
+  work(1500ms);
+  world.hold_compiles = false;
+  work(1s);
+  EXPECT_EQ(world.record(run).attempts, 2);
+  EXPECT_LT(slowest(run), 0.1);
+}
+
+TEST_F(Lags, ARunWhoseMainLoopIsOverDoesNotBeginAgain) {
+  World& world = start_machines();
+  slow_down_some();
+  const RunId run = world.submit(job());
+  world.hold_compiles = true;
+  work(2s);
+  loop_under_way = kOuter;
+  work(2s);
+  world.hold_compiles = false;
+  work(3s);
+  EXPECT_EQ(world.record(run).attempts, 1);
 }
 
 TEST_F(Lags, ARunKeepsEvenPiecesIfOthersWouldGainNothing) {

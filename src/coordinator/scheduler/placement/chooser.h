@@ -42,6 +42,8 @@ class Chooser {
 
   // These are in chooser_lags.cpp. `even` is the plan that the workers would have otherwise, if that is compiled.
   std::optional<Choice> cut_to_lags(const Offer& offer, const Workers& workers, const PlanPtr& even) const;
+  /// For a plan that may have been cut for other machines, or for lags that have changed.
+  Lineup suited_to_lags(const Lineup& lineup) const;
   bool repays_own_cuts(const Offer& offer, const PlanPtr& even, double gain) const;
 
   // These are in chooser_shapes.cpp.

@@ -3,6 +3,7 @@
 
 #include "coordinator/scheduler/placement/balance.h"
 #include "coordinator/scheduler/placement/chooser.h"
+#include "coordinator/scheduler/placement/swaps.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -16,6 +17,13 @@ bool goes_by_pieces(const partition::Prediction& time) {
 }
 
 }  // namespace
+
+Lineup Chooser::suited_to_lags(const Lineup& lineup) const {
+  // Only a run that has had its turn may take other workers than those that were picked for it.
+  if (want_.slot_class != SlotClass::restart) return lineup;
+  const std::optional<Lineup> swapped = with_swaps(context_.pool, lineup, record_.id, placement_);
+  return swapped && has_room(*swapped, record_.id, placement_) ? *swapped : lineup;
+}
 
 /// Such a plan serves hardly more than one run, and its workers have none of the inputs that others may hold.
 bool Chooser::repays_own_cuts(const Offer& offer, const PlanPtr& even, double gain) const {

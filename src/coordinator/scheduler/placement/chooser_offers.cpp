@@ -75,7 +75,7 @@ Choice Chooser::best() const {
   if (std::optional<Choice> uneven = cut_to_lags(offer, workers, plan)) return *std::move(uneven);
   if (plan) {
     Lineup lineup{plan, teams_as_planned(*plan, workers)};
-    if (has_room(lineup, record_.id, placement_)) return lineup;
+    if (has_room(lineup, record_.id, placement_)) return suited_to_lags(lineup);
   } else if (const Needs* tried = planner_.tried(target); want_.has_workers && tried && tried->ranks.empty()) {
     return Shortfall{Shortfall::Of::size, demand};
   }

@@ -122,7 +122,8 @@ std::optional<Lineup> Chooser::line_up(const PlanPtr& plan, Counting counting) c
       !workers.empty() && keeps_teams_whole(*plan, workers) && context_.pool.can_post(plan->target, workers);
   const std::vector<Team> teams = suit ? teams_as_planned(*plan, workers) : seats(Needs::of(*plan), counting);
   if (teams.empty()) return std::nullopt;
-  return Lineup{plan, teams, strain_of(*plan, teams)};
+  const Lineup lineup{plan, teams, strain_of(*plan, teams)};
+  return counting == Counting::free_memory ? suited_to_lags(lineup) : lineup;
 }
 
 }  // namespace loomsplit::coordinator

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/scheduler/placement/swaps.h"
+
 namespace loomsplit::coordinator {
 namespace {
 
@@ -55,6 +57,7 @@ std::optional<Lineup> Comeback::redeal(const std::optional<Seating>& seating, co
                                        size_t allowance) const {
   std::optional<Lineup> lineup = seating ? coordinator::redeal(*seating, run_, placement) : std::nullopt;
   if (!lineup) return std::nullopt;
+  lineup = with_swaps(context_.pool, *lineup, run_, placement).value_or(*lineup);
   const std::vector<Worker*> crew = crew_of(lineup->teams);
   const bool serves = crew.size() <= allowance && 2 * crew.size() >= lineup->plan->width() &&
                       context_.pool.can_post(lineup->plan->target, crew);

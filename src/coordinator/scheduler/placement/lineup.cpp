@@ -167,15 +167,18 @@ class Dealer {
     return best.has_value();
   }
 
-  /// For its last rank. Spare workers keep neighbours together. Without any, a rank goes where its checkpoint is.
-  std::tuple<double, bool, int64_t, bool, size_t> demerit(const House& house) const {
+  /// For its last rank. Spare workers keep neighbours together. Without any, a rank goes where its checkpoint is,
+  /// unless that machine lags.
+  std::tuple<double, bool, int64_t, double, bool, size_t> demerit(const House& house) const {
     const plan::Rank rank = house.ranks.back();
     int64_t spare = std::ssize(house.workers);
     for (const plan::Rank each : house.ranks) spare -= plan_.ranks[each].team;
     const auto neighbours =
         std::ranges::count(house.ranks, machines_[rank], [&](auto each) { return machines_[each]; });
     const bool has_copy = std::ranges::any_of(house.workers, [&](const Worker* one) { return holds_copy(*one, rank); });
-    return {house.strain, spare < 0 || neighbours == 1, -std::max<int64_t>(spare, -1), !has_copy, house.ranks.size()};
+    const bool is_apart = spare < 0 || neighbours == 1;
+    const double pace = house.workers.front()->machine->lag.pace();
+    return {house.strain, is_apart, -std::max<int64_t>(spare, -1), -pace, !has_copy, house.ranks.size()};
   }
 
   bool holds_copy(const Worker& worker, plan::Rank rank) const {

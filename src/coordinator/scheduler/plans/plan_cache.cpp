@@ -36,12 +36,16 @@ partition::Target PlanCache::forecast_like(const Source& source, const partition
 }
 
 partition::Target PlanCache::plan_like(const Source& source, const partition::Target& target) const {
-  const auto* earlier = plans_.find_key([&](const auto& key) {
+  const auto is_alike = [&](const auto& key) {
     if (key.second.machines != target.machines || key.first != source) return false;
     partition::Target alike = target;
     alike.speeds = key.second.speeds;
     return has_only_drifted(key.second, alike);
-  });
+  };
+  // The latest may be cut to lags that are over, or that these machines never had.
+  const auto* earlier =
+      plans_.find_key([&](const auto& key) { return is_alike(key) && have_like_paces(key.second, target); });
+  if (earlier == nullptr || !find_plan(source, earlier->second)) earlier = plans_.find_key(is_alike);
   return earlier != nullptr ? earlier->second : target;
 }
 

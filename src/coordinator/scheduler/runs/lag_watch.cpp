@@ -84,16 +84,24 @@ bool LagWatch::is_disturbed(Instant now) {
 /// Returns whether it has a new sample.
 bool LagWatch::take_samples(const Reading& reading, Instant now) {
   const bool is_saving = is_disturbed(now);
-  bool is_news = false;
+  bool is_news = false, has_newcomer = false;
   for (auto& [rank, history] : histories_) {
     const Machine* machine = teams_[rank].front()->machine;
-    if (!members_.contains(machine) || machine->assignments > members_.at(machine)) history = {};
+    // The latest pulse won't do as a start, since the other run has gone on since.
+    if (!members_.contains(machine) || machine->assignments > members_.at(machine))
+      history = {.iterations = reading.iterations_by_rank[rank]};
     if (is_saving) history.total.reset();
     const double watched = history.watched;
+    const bool was_shared = !history.total && watched == 0 && history.iterations > 0;
     history.add(reading.efforts[rank], reading.iterations_by_rank[rank]);
     is_news |= history.watched > watched;
+    has_newcomer |= was_shared && history.total;
   }
-  return is_news;
+  if (!has_newcomer) return is_news;
+  // The others' shares are from while they waited for that machine, and would make it look slow.
+  for (auto& [rank, history] : histories_)
+    history = {.total = history.total, .iterations = history.total ? history.iterations : 0};
+  return false;
 }
 
 /// By rank, of those that are known: the share of the slowest one's iteration in which it computes. Without sums, quick

@@ -1,6 +1,7 @@
 // How a run gets its workers, from a try until its attempt executes.
 #include <algorithm>
 
+#include "coordinator/scheduler/placement/swaps.h"
 #include "coordinator/scheduler/runs/run.h"
 
 namespace loomsplit::coordinator {
@@ -9,6 +10,18 @@ namespace {
 /// A worker tells of its copies just after it has joined.
 constexpr Duration kForNewsOfCopies = std::chrono::milliseconds(500);
 constexpr std::string_view kBehindOwn = "another of its user's runs is ahead of it";
+
+/// Whether a restart gains clearly by giving up its own plan. It would otherwise have to move soon, with all its state.
+bool should_cut_anew(const Lineup& own, Want want, const Planner& planner, const Placement& placement,
+                     const WorkerPool& pool) {
+  if (!want.heeds_lags || planner.comeback.reserved_plan() || !needs_other_cuts(pool, own)) return false;
+  want.keeping = Keeping::nothing;
+  want.forecast = planner.forecast();
+  const Choice choice = choose(want, planner, placement);
+  if (const auto* compile = std::get_if<Compile>(&choice)) return compile->to_beat.has_value();
+  const auto* other = std::get_if<Lineup>(&choice);
+  return other != nullptr && iteration_on(pool, *other) < (1 - kLeastGainByCuts) * iteration_on(pool, own);
+}
 
 }  // namespace
 
@@ -55,11 +68,11 @@ Try Run::try_on(const Placement& placement, const Terms& terms) {
 Want Run::want_to_start(const Placement& placement, const Terms& terms) const {
   const uint32_t left = context_.allowance_of(record().user), spare = left - std::min(left, terms.owed);
   Want want{.is_hasty = planner_->restarts_in_haste()};
+  want.heeds_lags = !restarting() || !want.is_hasty;
   if (!restarting()) {
     want.most_workers = spare;
     want.preferred_most = *context_.limits_of(record().user).max_workers;
     want.slot_class = SlotClass::normal;
-    want.heeds_lags = true;
     // Behind a long queue, everyone's share is less than a run.
     const bool has_a_share = context_.queue.size() <= 2 * context_.slots.claimants();
     if (placement.heeds_claims())
@@ -87,9 +100,14 @@ std::optional<Try> Run::try_to_come_back(Want want, const Placement& placement) 
   want.settling = Settling::never;
   const Choice choice = choose(want, *planner_, placement);
   const auto* lineup = std::get_if<Lineup>(&choice);
-  if ((lineup == nullptr || lineup->strain > 1) && comeback.expects_return(lost_workers_at_)) {
+  const bool cuts_anew = lineup != nullptr && should_cut_anew(*lineup, want, *planner_, placement, context_.pool);
+  if ((lineup == nullptr || lineup->strain > 1 || cuts_anew) && comeback.expects_return(lost_workers_at_)) {
     planner_->foresee_restart(placement, foreseen_.token());
     return Try{.reason = "a worker is starting again"};
+  }
+  if (cuts_anew) {
+    comeback.forget_full();
+    return std::nullopt;
   }
   if (lineup != nullptr && has_room(*lineup, id_, placement)) {
     start_with(*lineup, want.slot_class, placement);
@@ -256,6 +274,8 @@ bool Run::restart_in_a_hurry(const Placement& placement) {
                   .is_hurried = true};
   const Choice choice = choose(want, *planner_, placement);
   if (!std::holds_alternative<Lineup>(choice)) return false;
+  if (context_.now() - lost_workers_at_ < kShortestStint && needs_other_cuts(context_.pool, std::get<Lineup>(choice)))
+    return false;
   wait_again();
   planner_->foresee_restart(placement, foreseen_.token());
   start_with(std::get<Lineup>(choice), want.slot_class, placement);

@@ -85,14 +85,14 @@ bool Run::move_for_lags(const Placement& placement) {
       may_hear_of_old_checkpoint() || std::ranges::any_of(crew(), &Worker::is_leaving))
     return false;
   // Its time is that of the quickest link with no other in use, but the slowest machine's state must travel too.
-  const auto lag = [](const Worker* worker) { return worker->machine->lag.times(); };
+  const double lag = Busiest::of(context_.pool, attempt().plan(), executing->booking.teams()).lag();
   const double crowding = std::sqrt(attempt().plan().target.machine_count() / double{kFewestMachinesCompared});
-  const double carrying =
-      std::max(crowding, lag(std::ranges::max(crew(), {}, lag))) * to_seconds(checkpoints_->time_to_carry());
+  // It travels once. If a move has to wait for second copies too, `cost_of_moving` learns that.
+  const double carrying = std::max(crowding, lag) * to_seconds(checkpoints_->time_to_carry()) / 2;
   const RunDetail& detail = detail_->get();
   Stint::Fares fares{std::max(to_seconds(*age), record().to_redo)};
   if (!detail.checkpoints.empty() || !detail.quick_checkpoints.empty())
-    fares = {checkpoints_->work_at_risk(*age, attempt().loops_under_way()).any, carrying / 2};
+    fares = {checkpoints_->work_at_risk(*age, attempt().loops_under_way()).any, carrying};
   if (tenure().may_move) fares.moving = to_seconds(cost_of_moving()) + carrying;
   const std::optional<Stint::Recut> recut = executing->stint->better_cuts(placement, fares);
   if (!recut) return false;

@@ -201,6 +201,9 @@ std::optional<Lineup> Stint::way_back(const Placement& placement, Duration cost)
   const Choice choice = choose(want, planner_, placement);
   const auto* lineup = std::get_if<Lineup>(&choice);
   if (lineup == nullptr || has_already(*lineup)) return std::nullopt;
+  // The workers that are there again may be slow ones.
+  const double here = slowed_by_strain_ * iteration_on(context_.pool, {attempt_.shared_plan(), teams_});
+  if (placement.has_lags() && iteration_on(context_.pool, *lineup) > here) return std::nullopt;
   const Roster sound(context_.pool.sound(context_.now(), record().id));
   const bool is_sound = std::ranges::all_of(crew_of(lineup->teams), std::bind_front(&Roster::contains, &sound));
   return is_sound ? std::optional(*lineup) : std::nullopt;
@@ -241,6 +244,7 @@ std::optional<Stint::Destination> Stint::better_place(const Placement& placement
   renew_outlook(placement);
   Want want = want_to_move();
   want.forecast = outlook_.forecast;
+  want.heeds_lags = is_strained();  // It measures none, so they stay as they are while a plan is compiled.
   if (is_makeshift || is_strained()) want.keeping = Keeping::full_plan;
   if (is_on_grey_machine() && !attempt_.plan().target.is_hasty) want.keeping = Keeping::last_plan;
   Choice choice = choose(want, planner_, placement);

@@ -1,6 +1,7 @@
 // When a run goes to pieces that are cut to its machines' lags, and by which way. See journal/lagging-machines.md.
 #include <algorithm>
 
+#include "coordinator/scheduler/placement/swaps.h"
 #include "coordinator/scheduler/runs/stint.h"
 
 namespace loomsplit::coordinator {
@@ -16,15 +17,37 @@ constexpr double kMostSecondsRedone = 10, kSecondsOfYouth = 15;
 constexpr double kDoubtOfTravel = 2;
 constexpr double kMostOfTheTimeCompiling = 0.1;
 constexpr uint32_t kMostDoublings = 10;
+/// Swaps need no compile, and move less. Other cuts come first only if swaps leave much of what is to be gained.
+constexpr double kEnoughOfTheGain = 0.75;
+
+/// In seconds, between two counts of a loop that goes on.
+double longest_gap(double iteration) { return 2 * (iteration + to_seconds(protocol::kHeartbeatPeriod)); }
+
+/// Of the ranks.
+double moved_share(const std::vector<Team>& before, const std::vector<Team>& after) {
+  double moved = 0;
+  for (size_t rank = 0; rank < before.size(); ++rank)
+    moved += before[rank].front()->machine == after[rank].front()->machine ? 0 : 1;
+  return moved / static_cast<double>(before.size());
+}
+
+/// With the same plan, only the ranks that move load anything. A few of them have the network to themselves.
+void discount(double moved_share, partition::Prediction& predicted, Stint::Fares& fares) {
+  const double travel = std::max(1 / kDoubtOfTravel, std::sqrt(moved_share));
+  predicted.loading *= moved_share;
+  fares.reading *= travel;
+  if (fares.moving) *fares.moving *= travel;
+}
 
 }  // namespace
 
 /// Returns whether other cuts are worth a thought.
 bool Stint::watch_lags(const Reading& reading) {
   lags_.note(reading, context_.now());
-  const double seconds = to_seconds(age() - std::exchange(lags_watched_until_, age()));
-  main_iterations_ = reading.iterations;
+  const Duration watched_from = lags_watched_until_;
+  if (reading.iterations > std::exchange(main_iterations_, reading.iterations)) lags_watched_until_ = age();
   if (!lags_.knows_all()) return false;
+  const double seconds = std::min(to_seconds(lags_watched_until_ - watched_from), longest_gap(lags_.iteration()));
   const double gain = 1 - lags_.time_at_best(crew_);
   lost_to_lags_ = std::max(0.0, lost_to_lags_ + (gain - kLeastGainByCuts) * seconds);
   return proposal_ || (gain >= kLeastGain && context_.now() >= next_proposal_);
@@ -93,12 +116,16 @@ std::optional<Lineup> Stint::take_proposal(const Placement& placement) {
     if (!placement.offers(workers.emplace_back(context_.pool.find(id)))) return std::nullopt;
   }
   if (context_.pool.target_for(workers).machines != proposal.plan->target.machines) return std::nullopt;
-  return Lineup{proposal.plan, teams_as_planned(*proposal.plan, workers)};
+  // One machine that has turned slow meanwhile would otherwise spoil it all.
+  const Lineup lineup{proposal.plan, teams_as_planned(*proposal.plan, workers)};
+  return with_swaps(context_.pool, lineup, record().id, placement).value_or(lineup);
 }
 
 std::optional<Lineup> Stint::lineup_for_lags(const Placement& placement, const Fares& fares) {
   if (proposal_) return take_proposal(placement);
-  if (context_.now() < next_proposal_ || !placement.has_lags()) return std::nullopt;
+  // Its pieces may suit lags that are over, or that another scheduler had measured.
+  const auto is_even = [&] { return have_like_paces(attempt_.plan().target, context_.pool.target_for(crew_)); };
+  if (context_.now() < next_proposal_ || (!placement.has_lags() && is_even())) return std::nullopt;
   if (!planner_.forecast()) renew_outlook(placement);
   Want want = want_to_move();
   want.heeds_lags = true;
@@ -114,25 +141,43 @@ std::optional<Lineup> Stint::lineup_for_lags(const Placement& placement, const F
 }
 
 std::optional<Stint::Recut> Stint::better_cuts(const Placement& placement, const Fares& fares) {
-  if (!lags_.knows_all() || planner_.last_plan.is_makeshift) return std::nullopt;
-  std::optional<Lineup> lineup = lineup_for_lags(placement, fares);
-  if (!lineup || lineup->plan->placement.chosen.prediction.work_by_rank.empty()) return std::nullopt;
-  const std::vector<Worker*> crew = crew_of(lineup->teams);
+  // Once its main loop is over, nothing is left that other pieces are known to speed up.
+  const bool iterates = to_seconds(age() - lags_watched_until_) <= longest_gap(lags_.iteration());
+  if (!lags_.knows_all() || !iterates || planner_.last_plan.is_makeshift) return std::nullopt;
   const auto is_hindered = [&](const Worker* worker) {
     return worker->slowdown > 1 || worker->assignments.size() > worker->assignments.count(record().id);
   };
-  if (std::ranges::any_of(crew, is_hindered) || crew.size() > want_to_move().most_workers ||
-      !planner_.gains_by(*lineup, HUGE_VAL, placement))
-    return std::nullopt;
-  const double time = lags_.time_with(*lineup);
-  const std::optional<Way> way = way_to(time, lineup->plan->placement.chosen.prediction, fares);
-  if (!way) return std::nullopt;
+  const auto weigh = [&](const std::optional<Lineup>& lineup) -> std::optional<Recut> {
+    if (!lineup || lineup->plan->placement.chosen.prediction.work_by_rank.empty()) return std::nullopt;
+    const std::vector<Worker*> crew = crew_of(lineup->teams);
+    if (std::ranges::any_of(crew, is_hindered) || crew.size() > want_to_move().most_workers ||
+        !planner_.gains_by(*lineup, HUGE_VAL, placement))
+      return std::nullopt;
+    partition::Prediction predicted = lineup->plan->placement.chosen.prediction;
+    Fares due = fares;
+    if (lineup->plan == attempt_.shared_plan()) discount(moved_share(teams_, lineup->teams), predicted, due);
+    const std::optional<Way> way = way_to(lags_.time_with(*lineup), predicted, due);
+    return way ? std::optional(Recut{{*lineup, ""}, *way}) : std::nullopt;
+  };
+
+  std::optional<Recut> recut =
+      weigh(with_swaps(context_.pool, {attempt_.shared_plan(), teams_}, record().id, placement));
+  const double most_gain = 1 - lags_.time_at_best(placement.quickest(crew_.size()));
+  if (!recut || 1 - lags_.time_with(recut->to.lineup) < kEnoughOfTheGain * most_gain) {
+    const bool is_proposed = proposal_.has_value();
+    std::optional<Recut> other = weigh(lineup_for_lags(placement, fares));
+    if (is_proposed && !other)
+      context_.host.note(fmt::format("run {} declines new cuts, which wouldn't fit or repay the change", record().id));
+    if (other || proposal_ || next_proposal_ == Instant::max()) recut = std::move(other);
+  }
+  if (!recut) return std::nullopt;
   planner_.recuts = {.attempt = attempt_.id().number, .iteration = lags_.iteration(), .vain = vain_recuts()};
   lost_to_lags_ = 0;
+  const std::vector<Worker*> crew = crew_of(recut->to.lineup.teams);
   context_.host.note(fmt::format("run {} goes to {}", record().id, describe_lags(crew, placement)));
-  std::string reason = fmt::format("{}, and it should be {:.1f} times quicker on {} workers with pieces to suit them",
-                                   kForLags, 1 / time, crew.size());
-  return Recut{{*std::move(lineup), std::move(reason)}, *way};
+  recut->to.reason = fmt::format("{}, and it should be {:.1f} times quicker on {} workers with pieces to suit them",
+                                 kForLags, 1 / lags_.time_with(recut->to.lineup), crew.size());
+  return recut;
 }
 
 }  // namespace loomsplit::coordinator

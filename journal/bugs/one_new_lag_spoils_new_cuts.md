@@ -6,6 +6,6 @@
 
 **The fix.** Machines may swap the new plan's pieces before it is weighed. The log now says when a plan is declined.
 
-The opposite was wrong too: a run could begin again after its main loop had ended. It now must have iterated lately.
+The opposite was wrong too: a run could begin again after its main loop had ended. It now must have iterated lately. The leader's count alone doesn't tell that, as the simulator showed: it may be a window ahead.
 
 **The tests.** `Lags.AMachineThatTurnsSlowDuringTheCompileDoesNotSpoilTheNewCuts` and `Lags.ARunWhoseMainLoopIsOverDoesNotBeginAgain`.

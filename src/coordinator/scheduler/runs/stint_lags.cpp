@@ -45,7 +45,11 @@ void discount(double moved_share, partition::Prediction& predicted, Stint::Fares
 bool Stint::watch_lags(const Reading& reading) {
   lags_.note(reading, context_.now());
   const Duration watched_from = lags_watched_until_;
-  if (reading.iterations > std::exchange(main_iterations_, reading.iterations)) lags_watched_until_ = age();
+  // The leader may be a window ahead, and count nothing while the others catch up.
+  const auto is_behind = [&](uint64_t own) { return own > 0 && own < reading.iterations; };
+  if (reading.iterations > std::exchange(main_iterations_, reading.iterations) ||
+      std::ranges::any_of(reading.iterations_by_rank, is_behind))
+    lags_watched_until_ = age();
   if (!lags_.knows_all()) return false;
   const double seconds = std::min(to_seconds(lags_watched_until_ - watched_from), longest_gap(lags_.iteration()));
   const double gain = 1 - lags_.time_at_best(crew_);

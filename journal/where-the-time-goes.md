@@ -239,6 +239,18 @@ The heavy main job on 32 idle EPYC cores, with checkpoints on, beside Open MPI a
 
 With tiles and streaming stores alone, at `bd835c37`, the heavy job made 1.18 (1.12-1.24) on a noisier host, where 0.4.1 made 0.98. The aim of 2 needs 15 ms.
 
+At `4352c806`, on another such machine, again with three turns beside 0.4.1. Its cores lack AVX-512, so nothing was woven.
+
+| | 0.4.1 | New |
+| --- | --- | --- |
+| The heavy job: seconds from submit to result | 11.3 (11.2-11.5) | **6.6** (6.5-7.2) |
+| Its rate over MPI's | 1.02 (0.97-1.05) | **1.76** (1.66-1.85) |
+| The small job: a new graph | 0.39 (0.37-0.43) | 0.39 (0.35-0.41) |
+| A seen one | 0.22 (0.22-0.27) | 0.22 (0.21-0.22) |
+| `bench.load day --runs 240 --inputs 1`, runs a second, with no restart | 4.33 (4.32-4.36) | **8.8** (8.7-8.9) |
+| PETSc's time for an iteration of CG over ours, on 8 cores: `p7:160`; `p27:100` | Not run | 1.27 (1.15-1.31); 1.15 (0.88-1.33) |
+| `mesh:100`; `block:52` | Not run | 1.53 (1.52-1.78); **0.53** (0.41-0.67) |
+
 ## What stands in the way
 
 1. **Machines that turn slow.** A run is quick only if they were known before it began, or it begins again soon. The set changes within minutes.

@@ -69,6 +69,7 @@ A run under way tries swaps first, and compiles only if they give under three qu
 For 384 MiB, a quickest link of 220 MB/s and a lag of 3.5, a swap is priced at 7 s and new cuts at 13, where both were 26. Bare TCP took 8 s for that on the slowest of 64 links.
 
 With scripted workers (`swaps_test.cpp`), 29 of 65 machines lag. After a loss, at most six ranks change machines, and the slowest computes for under 1.3 times as long as before, where it was 3.5 times.
+Once, with ten machines in namespaces and two of them slowed by signals, a run that began again and one that was cut anew after a loss gave one worker's result, logs and saved values.
 ## Wrong guesses
 
 - **Lags can be measured during a checkpoint.** Sound machines then seemed twice as slow, and sat out. Such times are now skipped, for up to 15 s.

@@ -1,9 +1,10 @@
-// The workspace holds the rings, then a formula's pointers, and then the interpreter's workspace.
+// The workspace holds the rings, a formula's pointers, a tile's tables, and then the interpreter's workspace.
 #include "tape/pipeline_program.h"
 
 #include <map>
 #include <ranges>
 
+#include "base/error.h"
 #include "tape/columns.h"
 #include "tape/memory.h"
 
@@ -41,7 +42,17 @@ void for_each_range(const Pipeline& pipeline, const Pipeline::Step& step, size_t
   }
 }
 
-/// Those of them that aren't round the axis.
+size_t most_ranges(const Pipeline& pipeline, const Pipeline::Step& step, size_t axis) {
+  size_t most = 1;
+  for (int64_t tile = 0; pipeline.axes[axis].wraps && tile < pipeline.axes[axis].tiles; ++tile) {
+    size_t count = 0;
+    for_each_range(pipeline, step, axis, tile, [&](const Range& /*range*/, int64_t /*lap*/) { ++count; });
+    most = std::max(most, count);
+  }
+  return most;
+}
+
+/// The ranges that aren't round the axis.
 Range own_range(const Pipeline& pipeline, const Pipeline::Step& step, size_t axis, int64_t tile) {
   Range own{0, 0};
   for_each_range(pipeline, step, axis, tile, [&](const Range& range, int64_t lap) { own = lap == 0 ? range : own; });
@@ -77,7 +88,38 @@ FarArguments far_arguments_of(const Pipeline& pipeline, const Pipeline::Step& st
   return far;
 }
 
+/// With rims along two axes, weaves lose as often as they gain: journal/weaves.md.
+bool may_weave(const Pipeline& pipeline) {
+  return pipeline.axes[kPlanes].extent == 1 || pipeline.axes[kRows].extent == 1;
+}
+
+template <class T>
+void append(std::span<T>& table, size_t room, const T& entry) {
+  ensure(table.size() < room, "a tile's table is full");
+  table = {table.data(), table.size() + 1};
+  std::construct_at(&table.back(), entry);
+}
+
 }  // namespace
+
+PipelineProgram::Tables::Tables(const Pipeline& pipeline, const Weaver& weaver) {
+  const auto patches = [&](const Pipeline::Step& step) {
+    return most_ranges(pipeline, step, kPlanes) * most_ranges(pipeline, step, kRows);
+  };
+  const auto add = [&](const Pipeline::Step& step, size_t count) {
+    jobs += count, pointers += count * step.arguments.size();
+  };
+  for (const Pipeline::Step& step : pipeline.steps) add(step, most_ranges(pipeline, step, kColumns) * patches(step));
+  if (!may_weave(pipeline)) return;
+  // A strand may also have columns on either side of its weave, and four patches around it.
+  for (const Weaver::Group& group : weaver.groups()) {
+    for (const uint32_t strand : group.strands) add(pipeline.steps[strand], 2 * patches(pipeline.steps[strand]) + 4);
+  }
+}
+
+uint64_t PipelineProgram::Tables::bytes() const {
+  return cache_lines_of(jobs * sizeof(Job) + pointers * (sizeof(Pointer) + sizeof(PerRowAxis)));
+}
 
 /// Makes each column of tiles its formulas.
 class PipelineProgram::Cutter {
@@ -183,6 +225,10 @@ class PipelineProgram::Dealer {
     const int64_t number = *reinterpret_cast<const int64_t*>(arguments[0]), of_rows = number / axes[kColumns].tiles;
     place_ = {of_rows / axes[kRows].tiles, of_rows % axes[kRows].tiles, number % axes[kColumns].tiles};
     tile_.end = axes[kPlanes].first(place_[kPlanes] + 1);
+    auto* jobs = reinterpret_cast<Job*>(rings + pipeline_.ring_bytes + program.pointer_bytes_);
+    auto* pointers = reinterpret_cast<Pointer*>(jobs + program.tables_.jobs);
+    tile_.jobs = {jobs, 0}, tile_.pointers = {pointers, 0};
+    tile_.strides = {reinterpret_cast<PerRowAxis*>(pointers + program.tables_.pointers), 0};
   }
 
   Tile deal() && {
@@ -202,7 +248,7 @@ class PipelineProgram::Dealer {
       add_job(job, woven);
     }
     for (; next < parts.size(); ++next) add_jobs(parts[next], kNothing);
-    return std::move(tile_);
+    return tile_;
   }
 
  private:
@@ -273,7 +319,7 @@ class PipelineProgram::Dealer {
     job.pointers = tile_.pointers.size() - job.first_pointer;
     job.begin = patch.times.begin, job.end = patch.times.end, job.rows = patch.rows.end - patch.rows.begin;
     tile_.begin = std::min(tile_.begin, job.begin);
-    tile_.jobs.push_back(job);
+    append(tile_.jobs, program_.tables_.jobs, job);
   }
 
   void add_pointers(const Part& part, const Patch& patch, const Point& laps) {
@@ -289,8 +335,8 @@ class PipelineProgram::Dealer {
         pointer.plane = ((plane + shift) % ring_planes + ring_planes) % ring_planes;
         pointer.planes = ring_planes;
       }
-      tile_.pointers.push_back(pointer);
-      tile_.strides.push_back({0, 0, strides[kRows]});
+      append(tile_.pointers, program_.tables_.pointers, pointer);
+      append(tile_.strides, program_.tables_.pointers, {0, 0, strides[kRows]});
     }
   }
 
@@ -305,15 +351,13 @@ class PipelineProgram::Dealer {
 uint64_t PipelineProgram::workspace_bytes(const Pipeline& pipeline) {
   size_t most = 0;
   for (const Pipeline::Step& step : pipeline.steps) most = std::max(most, Interpreter::workspace_bytes(step.formula));
-  return pipeline.ring_bytes + pointer_bytes(pipeline) + most;
+  return pipeline.ring_bytes + pointer_bytes(pipeline) + Tables(pipeline, Weaver(pipeline)).bytes() + most;
 }
 
 PipelineProgram::PipelineProgram(const Pipeline& pipeline, kernels::Isa isa, bool generates_code, int64_t cache_bytes)
-    : pipeline_(&pipeline), weaver_(pipeline), pointer_bytes_(pointer_bytes(pipeline)) {
+    : pipeline_(&pipeline), weaver_(pipeline), pointer_bytes_(pointer_bytes(pipeline)), tables_(pipeline, weaver_) {
   const kernels::Isa generated = generates_code ? isa : kernels::Isa::baseline;
-  // With AVX2's few registers, and with rims along two axes, weaves lose as often as they gain: journal/weaves.md.
-  const bool weaves =
-      generated == kernels::Isa::avx512 && (pipeline.axes[kPlanes].extent == 1 || pipeline.axes[kRows].extent == 1);
+  const bool weaves = generated == kernels::Isa::avx512 && may_weave(pipeline);  // AVX2 has too few registers.
   Cutter cutter(pipeline, weaver_, cache_bytes);
   for (int64_t tile = 0; tile < pipeline.axes[kColumns].tiles; ++tile) columns_.push_back(cutter.cut(tile, weaves));
   code_ = MachineCode(cutter.plain.formulas, cutter.plain.far, generated);
@@ -328,6 +372,7 @@ PipelineProgram::Tile PipelineProgram::prepare(char* const* arguments, char* wor
 
 void PipelineProgram::run(Tile& tile, char* workspace) const {
   auto** arguments = reinterpret_cast<char**>(workspace + pipeline_->ring_bytes);
+  char* const of_interpreters = workspace + pipeline_->ring_bytes + pointer_bytes_ + tables_.bytes();
   for (int64_t time = tile.begin; time < tile.end; ++time) {
     for (const Job& job : tile.jobs) {
       if (time < job.begin || time >= job.end) continue;
@@ -340,8 +385,7 @@ void PipelineProgram::run(Tile& tile, char* workspace) const {
       if (job.function != nullptr) {
         job.function(arguments, strides, job.rows);
       } else {
-        interpreters_[job.formula].run(arguments, strides, job.rows,
-                                       workspace + pipeline_->ring_bytes + pointer_bytes_);
+        interpreters_[job.formula].run(arguments, strides, job.rows, of_interpreters);
       }
     }
   }

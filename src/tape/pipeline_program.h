@@ -21,11 +21,12 @@ class PipelineProgram {
     char* first = nullptr;
     int64_t stride = 0, plane = 0, planes = INT64_MAX;
   };
+  /// Its tables lie in the workspace, so the plan counts them.
   struct Tile {
     int64_t begin = INT64_MAX, end = 0;
-    std::vector<Job> jobs;
-    std::vector<Pointer> pointers;
-    std::vector<PerRowAxis> strides;  ///< Beside `pointers`.
+    std::span<Job> jobs;
+    std::span<Pointer> pointers;
+    std::span<PerRowAxis> strides;  ///< Beside `pointers`.
   };
 
   static uint64_t workspace_bytes(const Pipeline& pipeline);
@@ -54,6 +55,13 @@ class PipelineProgram {
     std::vector<Part> parts;
     std::vector<Weave> weaves;
   };
+  /// The most that any tile has.
+  struct Tables {
+    Tables(const Pipeline& pipeline, const Weaver& weaver);
+    uint64_t bytes() const;
+
+    size_t jobs = 0, pointers = 0;
+  };
   class Cutter;
   class Dealer;
 
@@ -64,6 +72,7 @@ class PipelineProgram {
   MachineCode code_, woven_code_;
   std::vector<Interpreter> interpreters_;
   uint64_t pointer_bytes_;
+  Tables tables_;
 };
 
 }  // namespace loomsplit::tape

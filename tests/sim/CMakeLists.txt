@@ -10,8 +10,9 @@ add_test(NAME simulate_rows COMMAND simulate --rows --seeds 1..1000 --require-co
 add_test(NAME simulate_halos COMMAND simulate --halos --seeds 1..600 --require-coverage)
 add_test(NAME simulate_forecasts COMMAND simulate --forecasts --seeds 1..600 --require-coverage)
 foreach(subject arrays rows halos forecasts)
-  add_test(NAME simulate_${subject}_with_lags COMMAND simulate --${subject} --seeds 4000000000..4000000060)
+  add_test(NAME simulate_${subject}_with_lags COMMAND simulate --${subject} --seeds 4000000000..4000000500)
 endforeach()
+add_test(NAME simulate_halos_4000002341 COMMAND simulate --halos --seeds 4000002341)
 # Two fifths of these are random storms.
 add_test(NAME simulate_cluster COMMAND simulate --cluster --seeds 1..5400 --require-coverage)
 add_test(NAME simulate_cluster_refusals COMMAND simulate --cluster --seeds 1000000000..1000000400 --require-coverage)

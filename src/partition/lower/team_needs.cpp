@@ -31,7 +31,7 @@ TeamNeeds TeamNeeds::of(const plan::WorkerPlan& worker) {
     needs.each.insert(slack + claims.emplace_back(cut.is_shared() ? cut.rooms(worker.team).back() : 0));
     for (const tape::Tape& inner : tape.inner) of_strips = std::max(of_strips, inner.scratch_bytes * worker.team);
     for (const tape::Pipeline& pipeline : tape.pipelines)
-      of_strips = std::max(of_strips, slack + pipeline.ring_bytes * worker.team);
+      of_strips = std::max(of_strips, slack + tape::PipelineProgram::workspace_bytes(pipeline) * worker.team);
     if (scatters(tape)) of_scatters = std::max(of_scatters, cut.memory_bytes);
   }
   needs.least = of_strips + of_scatters;

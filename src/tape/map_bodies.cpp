@@ -14,29 +14,22 @@ Tape tape_of(const Graph& body, const kernels::Passage& passage) {
   return lower(body, {passage.ops, passage.inputs, passage.outputs, std::vector<bool>(passage.inputs.size())});
 }
 
-/// A profile knows only the map.
-void credit(Tape& tape, NodeId map) {
-  for (Statement& statement : tape.statements) statement.origin = map;
-  for (KernelCall& call : tape.calls) call.node = map;
-  for (Tape& inner : tape.inner) credit(inner, map);
-}
-
 }  // namespace
 
 std::unique_ptr<kernels::Kernel> kernel_for(const KernelCall& call, const Engine& engine) {
   if (call.share) return make_kernel(*call.share, engine.isa);
   if (!has_body_to_run(call)) return make_kernel(call.signature, engine.isa);
   return make_row_map(call.signature, engine.isa, [&](const Graph& body, const kernels::Passage& passage) {
-    const auto tape = std::make_shared<Tape>(tape_of(body, passage));
-    credit(*tape, call.node);
+    const auto tape = std::make_shared<const Tape>(tape_of(body, passage));
     const auto program = std::make_shared<const Program>(*tape, engine.alone());
-    const auto run = [tape, program, map = call.node](char* const* buffers, char* workspace) {
+    const auto run = [tape, program](char* const* buffers, char* workspace) {
+      // The map's lap goes on. A new one may allocate, which work that can be cut off must not do.
+      const Stopwatch::Use untimed(nullptr, 0);
       try {
         program->run(buffers, workspace);
       } catch (const Failure&) {
         return false;
       }
-      if (Stopwatch::Lane* const lane = Stopwatch::lane()) lane->begin_lap(map);
       return true;
     };
     return kernels::FusedPassage{tape->scratch_bytes, run};

@@ -15,6 +15,19 @@ Array integers(const std::vector<int64_t>& values, DType dtype) {
   return run(kernels::Isa::baseline, Op::cast, {wide}, {static_cast<int64_t>(dtype)});
 }
 
+/// NaNs keep what they can of their payloads.
+Array floats(const std::vector<double>& values, DType dtype) {
+  const std::vector<float> narrow(values.begin(), values.end());
+  const void* data = dtype == DType::float32 ? static_cast<const void*>(narrow.data()) : values.data();
+  return {{dtype, {std::ssize(values)}}, Bytes(static_cast<const char*>(data), values.size() * size_of(dtype))};
+}
+
+int32_t last_place(const Array& packed, int64_t rows) {
+  std::vector<int32_t> places(slices_of(rows));
+  std::memcpy(places.data(), packed.data.data() + sizeof(kernels::EntriesHeader), 4 * places.size());
+  return std::ranges::max(places);
+}
+
 Array part(const Array& vector, int64_t begin, int64_t end) {
   const int64_t item = size_of(vector.type.dtype);
   return {{vector.type.dtype, {end - begin}}, vector.data.substr(begin * item, (end - begin) * item)};
@@ -62,12 +75,12 @@ std::string outcome_of(auto multiply) {
 
 /// The worker's own columns go from `begin` to `end`. Gives the packed entries.
 Array expect_spmv(const Array& indptr, const Array& indices, const Array& data, const Array& x, int64_t begin,
-                  int64_t end) {
+                  int64_t end, bool is_bus_full = true) {
   const int64_t rows = indptr.type.elements() - 1, columns = x.type.elements();
   const kernels::Isa baseline = kernels::Isa::baseline;
   const std::string wanted = outcome_of([&] { return run(baseline, Op::spmv, {indptr, indices, data, x}); });
   const Array pattern = run(baseline, Op::pack_pattern, {indptr, indices}, PackedColumns{begin, end, columns}.attrs());
-  Array entries = run(baseline, Op::pack_entries, {pattern, indptr, data}, {1});
+  Array entries = run(baseline, Op::pack_entries, {pattern, indptr, data}, {is_bus_full ? 1 : 0});
   const Array own = part(x, begin, end);
   for (const kernels::Isa isa : kernels::supported_isas()) {
     for (const uint32_t members : {1, 3}) {
@@ -169,15 +182,10 @@ TEST(PackedMatrix, SymmetryAndRepeatedValuesSaveMemoryAndChangeNoBit) {
     matrix.indptr = {matrix.indptr.begin() + begin, matrix.indptr.begin() + end + 1};
     const DType index = random.pick({DType::int32, DType::int64}),
                 dtype = seed % 3 == 0 ? DType::float32 : DType::float64;
-    const auto floats = [&](const std::vector<double>& from) {
-      const Bytes data(reinterpret_cast<const char*>(from.data()), from.size() * sizeof(double));
-      return run(kernels::Isa::baseline, Op::cast, {{{DType::float64, {std::ssize(from)}}, data}},
-                 {static_cast<int64_t>(dtype)});
-    };
     std::vector<double> x(all);
     for (double& each : x) each = random.one_in(999) ? HUGE_VAL : static_cast<double>(random.between(-99, 99)) / 7;
-    const Array packed = expect_spmv(integers(matrix.indptr, index), integers(matrix.indices, index), floats(entries),
-                                     floats(x), begin, end);
+    const Array packed = expect_spmv(integers(matrix.indptr, index), integers(matrix.indices, index), floats(entries, dtype),
+                                     floats(x, dtype), begin, end);
 
     kernels::EntriesHeader header{};
     std::memcpy(&header, packed.data.data(), sizeof header);
@@ -186,9 +194,57 @@ TEST(PackedMatrix, SymmetryAndRepeatedValuesSaveMemoryAndChangeNoBit) {
       EXPECT_EQ(header.has_mirrors, values == symmetric || values == nearly_symmetric);
     }
     if (values == constant) {
-      std::vector<int32_t> places(slices_of(end - begin));
-      std::memcpy(places.data(), packed.data.data() + sizeof header, 4 * places.size());
-      EXPECT_LT(std::ranges::max(places), std::ssize(entries) / 8);
+      EXPECT_LT(last_place(packed, end - begin), std::ssize(entries) / 8);
+    }
+  }
+}
+
+/// Zeros of both signs, NaNs that differ, and numbers. Of those with an even `key`, a float can hold all but the NaNs.
+double odd_value(uint64_t key, bool has_nans) {
+  const uint64_t kind = key / 2 % 4001;
+  if (kind == 0 && has_nans) return std::bit_cast<double>(uint64_t{0x7ff8} << 48 | (key % 999 + 1) << 29);
+  if (kind % 8 == 1) return kind % 16 == 1 ? 0.0 : -0.0;
+  return (static_cast<double>(kind) - 2000) / (key % 2 == 0 ? 1 : 7);
+}
+
+TEST(PackedMatrix, LongRowsThatNearlyRepeatOrMirrorKeepEveryBit) {
+  for (uint64_t seed = 0; seed < (getenv("SEEDS") ? atoi(getenv("SEEDS")) : 16); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const bool repeats = seed % 2 == 1, is_bus_full = seed % 8 < 6, has_nans = random.one_in(2);
+    const int64_t block = random.between(6, 9), line = random.between(3, 9), all = block * random.between(500, 600);
+    const int64_t scale = random.between(1, 2), period = block * random.between(1, 3);
+    std::vector<double> entries;
+    Matrix matrix = stencil(line, line * random.between(3, 5), all / block, block, entries, [&](int64_t row, int64_t column) {
+      const int64_t key = repeats ? 17 * (row % period) + 3 * std::abs(column - row) : (row + 7) * (column + 7);
+      return odd_value(scale * key, has_nans);
+    });
+    for (int64_t changes = random.between(0, 12); changes > 0; --changes) {
+      const int64_t at = random.between(0, std::ssize(entries) - 2);
+      // It is the sign of a zero or of a NaN that changes, unless none comes soon.
+      const std::span next = std::span(entries).subspan(at).first(std::min<int64_t>(99, std::ssize(entries) - at));
+      const auto odd = std::ranges::find_if(next, [](double entry) { return !(std::abs(entry) > 0); });
+      double& entry = odd == next.end() || random.one_in(3) ? next[0] : *odd;
+      entry = -entry;
+      if (random.one_in(4)) matrix.indices[at] = matrix.indices[at + 1];
+    }
+    const bool is_whole = seed % 16 < 8;
+    const int64_t first = is_whole ? 0 : random.between(0, 300), end = all - (is_whole ? 0 : random.between(0, 300));
+    matrix.indptr = {matrix.indptr.begin() + first, matrix.indptr.begin() + end + 1};
+    const int64_t own_begin = is_whole || random.one_in(2) ? first : random.between(0, 300);
+    const DType index = random.pick({DType::int32, DType::int64}), dtype = random.pick({DType::float32, DType::float64});
+    std::vector<double> x(all);
+    for (double& each : x) each = random.one_in(999) ? HUGE_VAL : odd_value(random.between(0, 99'999), has_nans);
+    const Array packed = expect_spmv(integers(matrix.indptr, index), integers(matrix.indices, index), floats(entries, dtype),
+                                     floats(x, dtype), own_begin, end, is_bus_full);
+
+    kernels::EntriesHeader header{};
+    std::memcpy(&header, packed.data.data(), sizeof header);
+    if (getenv("SEEDS")) printf("seed %lu mirrors %d narrow %d repeats %d shared %d\n", seed, header.has_mirrors, header.are_narrow, repeats, last_place(packed, end - first) < std::ssize(entries) / 2);
+    if (!is_whole) continue;
+    EXPECT_EQ(header.has_mirrors, is_bus_full && !repeats);
+    if (repeats) {
+      EXPECT_LT(last_place(packed, all), std::ssize(entries) / 2);
     }
   }
 }

@@ -6,7 +6,9 @@
 
 #include "graph/map_form.h"
 #include "kernels/kernel.h"
+#include "tape/listing.h"
 #include "tape/program.h"
+#include "tape/stopwatch.h"
 #include "unit/tape/random_block.h"
 
 namespace {
@@ -111,24 +113,59 @@ TEST(Cutoff, HearsOfRowsThatEndButNotOfWhatAnEndlessRowRepeats) {
   }
 }
 
+int64_t allocations_of_a_run(const Graph& graph, const Block& block, const Tape& tape, testing::Random& random,
+                             const Engine& engine = {}) {
+  std::deque<testing::GuardedBuffer> memory;
+  std::vector<char*> buffers;
+  for (const NodeId id : block.inputs) buffers.push_back(memory.emplace_back(random.array(graph[id].type)).data());
+  for (const NodeId id : block.outputs) {
+    buffers.push_back(memory.emplace_back(testing::garbage(graph[id].type.bytes())).data());
+  }
+  char* scratch = memory.emplace_back(testing::garbage(tape.scratch_bytes, 64)).data();
+  const Program program(tape, engine);
+  Cutoff cutoff;
+  const int64_t before = allocations;
+  program.run(buffers.data(), scratch, cutoff);
+  return allocations - before;
+}
+
 TEST(Cutoff, CanStopAnyProgramSinceNoneAllocates) {
   for (int seed = 0; seed < 400; ++seed) {
     testing::Random random(seed);
     const auto [graph, block] = testing::RandomBlock(random).finish();
-    const Tape tape = lower(graph, block);
-    std::deque<testing::GuardedBuffer> memory;
-    std::vector<char*> buffers;
-    for (const NodeId id : block.inputs) buffers.push_back(memory.emplace_back(random.array(graph[id].type)).data());
-    for (const NodeId id : block.outputs) {
-      buffers.push_back(memory.emplace_back(testing::garbage(graph[id].type.bytes())).data());
-    }
-    char* scratch = memory.emplace_back(testing::garbage(tape.scratch_bytes, 64)).data();
-    const Program program(tape, {.generates_code = seed % 2 == 0});
-    Cutoff cutoff;
-    const int64_t before = allocations;
-    program.run(buffers.data(), scratch, cutoff);
-    ASSERT_EQ(allocations, before) << "seed " << seed;
+    ASSERT_EQ(allocations_of_a_run(graph, block, lower(graph, block), random, {.generates_code = seed % 2 == 0}), 0)
+        << "seed " << seed;
   }
+}
+
+TEST(Cutoff, NoLapBeginsInAMapSinceLapsAllocate) {
+  GraphBuilder body, builder;
+  body.output("y", body.op(Op::sin, {body.op(Op::neg, {body.input("x", {DType::float64, {1000}})})}));
+  const NodeId rows = builder.input("x", {DType::float64, {50, 1000}}), map = map_over(builder, rows, body.finish());
+  const Block block{{map}, {rows}, {map}, {false}};
+  const Graph& graph = builder.graph();
+  Stopwatch stopwatch(1);
+  const Stopwatch::Use use(&stopwatch, 0);
+  testing::Random random(0);
+  allocations_of_a_run(graph, block, lower(graph, block, {.large_bytes = INT64_MAX}), random);
+  const Stopwatch::Reading reading = stopwatch.take();
+  EXPECT_EQ(reading.laps, 2);
+  EXPECT_TRUE(reading.times.contains(map));
+}
+
+TEST(Pipelines, NeedNoMemoryBeyondTheirScratch) {
+  GraphBuilder builder;
+  Block block{.inputs = {builder.input("x", {DType::float64, {40, 600}})}, .disposable = {false}};
+  const auto op = [&](Op op, Operands operands, Attrs attrs = {}) {
+    return block.ops.emplace_back(builder.op(op, std::move(operands), std::move(attrs)));
+  };
+  const NodeId sines = op(Op::sin, {block.inputs[0]});
+  const auto rows_from = [&](int64_t first) { return op(Op::slice, {sines}, {first, 1, 38, 0, 1, 600}); };
+  block.outputs = {op(Op::add, {rows_from(0), rows_from(2)})};
+  const Graph& graph = builder.graph();
+  const Tape tape = lower_in_pipelines(Listing(graph, block), {.far_bytes = 1}).value();
+  testing::Random random(0);
+  EXPECT_EQ(allocations_of_a_run(graph, block, tape, random), 0);
 }
 
 }  // namespace

@@ -184,8 +184,8 @@ TEST(PackedMatrix, SymmetryAndRepeatedValuesSaveMemoryAndChangeNoBit) {
                 dtype = seed % 3 == 0 ? DType::float32 : DType::float64;
     std::vector<double> x(all);
     for (double& each : x) each = random.one_in(999) ? HUGE_VAL : static_cast<double>(random.between(-99, 99)) / 7;
-    const Array packed = expect_spmv(integers(matrix.indptr, index), integers(matrix.indices, index), floats(entries, dtype),
-                                     floats(x, dtype), begin, end);
+    const Array packed = expect_spmv(integers(matrix.indptr, index), integers(matrix.indices, index),
+                                     floats(entries, dtype), floats(x, dtype), begin, end);
 
     kernels::EntriesHeader header{};
     std::memcpy(&header, packed.data.data(), sizeof header);
@@ -208,17 +208,18 @@ double odd_value(uint64_t key, bool has_nans) {
 }
 
 TEST(PackedMatrix, LongRowsThatNearlyRepeatOrMirrorKeepEveryBit) {
-  for (uint64_t seed = 0; seed < (getenv("SEEDS") ? atoi(getenv("SEEDS")) : 16); ++seed) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
     const bool repeats = seed % 2 == 1, is_bus_full = seed % 8 < 6, has_nans = random.one_in(2);
     const int64_t block = random.between(6, 9), line = random.between(3, 9), all = block * random.between(500, 600);
     const int64_t scale = random.between(1, 2), period = block * random.between(1, 3);
     std::vector<double> entries;
-    Matrix matrix = stencil(line, line * random.between(3, 5), all / block, block, entries, [&](int64_t row, int64_t column) {
-      const int64_t key = repeats ? 17 * (row % period) + 3 * std::abs(column - row) : (row + 7) * (column + 7);
-      return odd_value(scale * key, has_nans);
-    });
+    Matrix matrix =
+        stencil(line, line * random.between(3, 5), all / block, block, entries, [&](int64_t row, int64_t column) {
+          const int64_t key = repeats ? 17 * (row % period) + 3 * std::abs(column - row) : (row + 7) * (column + 7);
+          return odd_value(scale * key, has_nans);
+        });
     for (int64_t changes = random.between(0, 12); changes > 0; --changes) {
       const int64_t at = random.between(0, std::ssize(entries) - 2);
       // It is the sign of a zero or of a NaN that changes, unless none comes soon.
@@ -232,15 +233,15 @@ TEST(PackedMatrix, LongRowsThatNearlyRepeatOrMirrorKeepEveryBit) {
     const int64_t first = is_whole ? 0 : random.between(0, 300), end = all - (is_whole ? 0 : random.between(0, 300));
     matrix.indptr = {matrix.indptr.begin() + first, matrix.indptr.begin() + end + 1};
     const int64_t own_begin = is_whole || random.one_in(2) ? first : random.between(0, 300);
-    const DType index = random.pick({DType::int32, DType::int64}), dtype = random.pick({DType::float32, DType::float64});
+    const DType index = random.pick({DType::int32, DType::int64}),
+                dtype = random.pick({DType::float32, DType::float64});
     std::vector<double> x(all);
     for (double& each : x) each = random.one_in(999) ? HUGE_VAL : odd_value(random.between(0, 99'999), has_nans);
-    const Array packed = expect_spmv(integers(matrix.indptr, index), integers(matrix.indices, index), floats(entries, dtype),
-                                     floats(x, dtype), own_begin, end, is_bus_full);
+    const Array packed = expect_spmv(integers(matrix.indptr, index), integers(matrix.indices, index),
+                                     floats(entries, dtype), floats(x, dtype), own_begin, end, is_bus_full);
 
     kernels::EntriesHeader header{};
     std::memcpy(&header, packed.data.data(), sizeof header);
-    if (getenv("SEEDS")) printf("seed %lu mirrors %d narrow %d repeats %d shared %d\n", seed, header.has_mirrors, header.are_narrow, repeats, last_place(packed, end - first) < std::ssize(entries) / 2);
     if (!is_whole) continue;
     EXPECT_EQ(header.has_mirrors, is_bus_full && !repeats);
     if (repeats) {

@@ -256,7 +256,7 @@ TEST(Pipelines, TwoProductsAndTheirSumsAreOnePassThatStoresOnlyResults) {
 double woven_share(const Pipeline& pipeline, kernels::Isa isa) {
   int64_t number = 0;
   std::vector<char> memory(std::ranges::max(pipeline.arrays, {}, &Pipeline::Array::bytes).bytes +
- PipelineProgram::workspace_bytes(pipeline));
+                           PipelineProgram::workspace_bytes(pipeline));
   std::vector<char*> arguments(pipeline.arrays.size(), memory.data());
   arguments[0] = reinterpret_cast<char*>(&number);
   size_t of_a_step = 0;

@@ -50,6 +50,7 @@ Beside one busy loop they took 3.4 to 3.8 s, against 6.2 to 8.9.
 
 A worker had 3 slots, and a tiny run holds one through two commits and two writes. So few runs shared a commit, and the busiest user queued while the worker idled.
 After eight short runs of a graph in a row, its runs take no slot for their first 0.75 s, up to 16 on a worker. One short run isn't enough, since it may be a trial before a sweep of long ones.
+Nor are eight, so a run that [turns out long](bugs/long_runs_keep_no_slot.md) takes a slot after all, or waits for one.
 
 | `capacity.py tiny`, with one worker and two cores for three coordinators | Runs a second | p99, s | Coordinators' ms a run |
 | --- | --- | --- | --- |

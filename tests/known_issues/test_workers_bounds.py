@@ -37,6 +37,8 @@ def test_error_in_large_steps_waits_for_long_operation_that_has_begun():
 
 @elusive_issue
 def test_slow_link_leaves_more_work_at_risk(tmp_path):
+    """From the start of the run, since its first checkpoint waits for a whole interval too."""
+
     def program(x, trips):
         return churn(ls.arange(1 << 22) * 1e-7 + x, trips).sum()
 

@@ -138,6 +138,35 @@ TEST(Cores, RunsOfAGraphThatIsAlwaysShortTakeNoSlotUntilTheyStay) {
   EXPECT_THAT(executing_of(5), SizeIs(3));
 }
 
+TEST(Cores, LongRunsThatBeganWithoutASlotWaitForOneAfterAll) {
+  World world(1);
+  for (int trial = 0; trial < 8; ++trial) finish_after(world, world.submit(taking(0.01, "ann")), 10ms);
+  std::vector<RunId> sweep(20);
+  for (RunId& run : sweep) run = world.submit(taking(0.01, "ann"));
+  const auto executing = [&] {
+    std::vector<RunId> runs;
+    std::ranges::copy_if(sweep, std::back_inserter(runs), [&](RunId run) { return world.executing(run); });
+    return runs;
+  };
+  world.pass(2s);
+  ASSERT_THAT(executing(), SizeIs(16));
+
+  for (const RunId run : executing()) {
+    const protocol::AttemptId attempt = world.order(run).attempt;
+    const double computed = run == sweep[15] ? 1.5 : 0.3;
+    world.workers[0].pulses[attempt] = {.attempt = attempt, .working = true, .effort = {computed, 2}};
+  }
+  world.pass(2s);
+  EXPECT_THAT(executing(), ElementsAre(sweep[0], sweep[1], sweep[2], sweep[15]));
+  EXPECT_TRUE(world.record(sweep[9]).takes_turns());
+  EXPECT_THAT(world.record(sweep[9]).failures, IsEmpty());
+
+  // Though no long one has ended well, none comes without a slot again.
+  for (const RunId run : std::span(sweep).first(16)) world.ask(call::Cancel{run});
+  world.pass(3s);
+  EXPECT_THAT(executing(), ElementsAre(sweep[16], sweep[17], sweep[18]));
+}
+
 /// Twelve users submit again and again to eight cores. Gives the width of most runs in the end.
 size_t width_when_busy(World& world, const std::map<size_t, Duration>& takes) {
   std::map<RunId, Duration> running;

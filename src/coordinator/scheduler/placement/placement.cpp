@@ -373,6 +373,13 @@ bool Placement::fits(const Worker& worker, uint64_t bytes, SlotClass slot_class,
   return claims_ && taken < kManySlots && taken - claims_->fleeting_on(worker) < runs_per_worker_;
 }
 
+bool Placement::has_slot_left_for(RunId run, const Worker& worker) const {
+  const auto goes_before = [&](const auto& entry) {
+    return !entry.second.express && (entry.first < run || !entry.second.cores.is_fleeting);
+  };
+  return worker.assignments.at(run).express || std::ranges::count_if(worker.assignments, goes_before) < runs_per_worker_;
+}
+
 bool Placement::has_room_for(const Demand& demand, SlotClass slot_class) const {
   const auto [known, is_new] = has_room_for_.try_emplace({demand.width, demand.bytes, demand.one_machine, slot_class});
   const auto would_do = [&](const Worker* worker) { return fits(*worker, demand.bytes, slot_class, {}); };

@@ -79,6 +79,8 @@ class Placement {
   }
   /// Of the usable workers.
   size_t cores() const { return ground_->cores; }
+  /// Of a run that began there as a fleeting one. Those that hold a slot go before it, and older fleeting ones.
+  bool has_slot_left_for(RunId run, const Worker& worker) const;
   /// Whether it would find the slots and the memory, if nothing were reserved.
   bool has_room_for(const Demand& demand, SlotClass slot_class) const;
   /// Once `pick` has given none: why, in words.

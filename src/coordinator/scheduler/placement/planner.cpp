@@ -175,9 +175,13 @@ CoreClaim Planner::claim_for(const partition::Prediction& predicted, uint32_t wo
                              machines == 1 ? 1 : busy_share(predicted), context_.now());
   constexpr Duration kLongestOnAGuess = std::chrono::seconds(8);
   if (!timed) claim.until = std::min(claim.until, claim.since + kLongestOnAGuess);
-  const auto timings = context_.timings.find(source.graph.chunks);
-  claim.is_fleeting = timings && timings->is_always_short() && record().attempts == 0;
+  claim.is_fleeting = is_always_short() && record().attempts == 0;
   return claim;
+}
+
+bool Planner::is_always_short() const {
+  const auto timings = context_.timings.find(source.graph.chunks);
+  return timings && timings->is_always_short();
 }
 
 bool Planner::is_short() const {

@@ -81,7 +81,8 @@ class Planner {
   CoreClaim claim_for(const partition::Prediction& predicted, uint32_t workers, uint32_t machines) const;
   /// Whether it has a forecast, and by that never needs cores.
   bool is_short() const;
-  /// It has succeeded in its first attempt.
+  bool is_always_short() const;  ///< Its graph's last runs were.
+  /// It has succeeded in its first attempt, or has turned out long there.
   void note_timing(const partition::PlacementOption& placement, const Timings::Run& run) const;
 
   struct LastPlan {

@@ -178,6 +178,7 @@ void Admission::tick() {
       if (assignment.seat == 0) running.push_back(&run_(run));
     }
   }
+  std::erase_if(running, [&](Run* run) { return run->needs_a_slot() && !run->take_a_slot(survey()); });
   foresight_.review(running);
   std::vector<Run*> due;
   std::ranges::copy_if(running, std::back_inserter(due), &Run::measure);

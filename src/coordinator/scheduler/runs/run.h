@@ -101,6 +101,10 @@ class Run {
   void heed_other_moves(Placement& placement) const;
   /// The workers that those are about to add to theirs.
   std::set<const Worker*> taken_by_other_moves(const Placement& placement) const;
+  /// It began as a fleeting run, and has turned out long.
+  bool needs_a_slot() const;
+  /// Returns false if there is none, and it has gone back into the queue.
+  bool take_a_slot(const Placement& placement);
   /// Once it has had workers.
   const Planner& planner() const { return planner_.value(); }
 

@@ -325,6 +325,31 @@ void Run::claim_cores(const partition::Prediction& predicted, uint32_t machines)
   in<phase::Compiling>()->booking.claim_cores(planner_->claim_for(predicted, crew().size(), machines));
 }
 
+bool Run::needs_a_slot() const {
+  if (!in<phase::Executing>() || !is_executing()) return false;
+  const CoreClaim& claim = crew().front()->assignments.at(id_).cores;
+  return claim.is_fleeting && context_.now() >= claim.until && !is_short(attempt().computed_seconds());
+}
+
+/// Sharing a worker with so many would use up their time limits. One that has done little begins again.
+bool Run::take_a_slot(const Placement& placement) {
+  constexpr double kMostWorkGivenUp = 1;  // Seconds of each worker.
+  const InHand in_hand(context_.host, id_);
+  const double work = attempt().computed_seconds();
+  // Its end may be far off, and tells nothing if it is cancelled or times out.
+  if (planner_->is_always_short()) {
+    planner_->note_timing(attempt().plan().placement.chosen,
+                          {.work = work, .iterations = attempt().reading().all_iterations});
+  }
+  const auto has_slot = [&](const Worker* worker) { return placement.has_slot_left_for(id_, *worker); };
+  if (work > kMostWorkGivenUp * static_cast<double>(crew().size()) || std::ranges::all_of(crew(), has_slot)) {
+    in<phase::Executing>()->booking.claim_cores({});
+    return true;
+  }
+  record_move(/*set_aside=*/true, "it had begun without a slot, and turned out long", /*has_checkpoint=*/false);
+  return false;
+}
+
 void Run::note_timing() const {
   if (record().attempts > 1 || attempt().was_adopted() || context_.policy.runs_per_worker > 0) return;
   const auto is_shared = [&](const Worker* worker) {

@@ -377,7 +377,8 @@ bool Placement::has_slot_left_for(RunId run, const Worker& worker) const {
   const auto goes_before = [&](const auto& entry) {
     return !entry.second.express && (entry.first < run || !entry.second.cores.is_fleeting);
   };
-  return worker.assignments.at(run).express || std::ranges::count_if(worker.assignments, goes_before) < runs_per_worker_;
+  return worker.assignments.at(run).express ||
+         std::ranges::count_if(worker.assignments, goes_before) < runs_per_worker_;
 }
 
 bool Placement::has_room_for(const Demand& demand, SlotClass slot_class) const {

@@ -224,6 +224,7 @@ Each is one run. The last column's first runs also compared bits. Uneven pieces 
 `bench.losses --workers 256 --points 4000000 --trips 900` on `8940656e`, with four cuts of power 55 s apart, gave the undisturbed digest, and each cut cost one attempt. But **only 43% of it was useful.** Its pieces were uneven, its spare was the slowest machine,
 and after the first cut it made 0.7 to 3.1 iterations a second, where it had made 5.1. I first suspected Reno. With even pieces and one cut, that build and `582655d2` were alike: 4 a second before, iterating 3 s after the cut, and then 3 a second,
 with checkpoints that counted after 9 to 17 s. Neither had a checkpoint in its first 54 s. So the cheaper checkpoints gained nothing that these links show, and no useful share at one loss in ten minutes came of these runs.
+The restart [gave the slow spare a full piece](bugs/restart_gives_a_slow_spare_a_large_piece.md). That has been mended since, but not run on such machines.
 
 ## On one machine
 

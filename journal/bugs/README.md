@@ -22,6 +22,7 @@ Each file has one bug, or several of one cause: who found it, how it showed, its
 | Drains and moves | **[A map whose rows all end late](finite_map_loses_all_its_work.md)** |
 | Solvers | **[A huge null vector in a guess](a_huge_null_vector_in_a_guess.md)** |
 | Restarts | **The work before the loop** is done again |
+| The queue | [Long runs of a graph that was always short](long_runs_keep_no_slot.md) still share their first seconds |
 | Lags | **[A machine that very short runs share](shared_machine_is_taken_for_slow.md)** (its test is in `tests/unit`) |
 | Speed | Loops whose state is three to four times the caches. Forecasts on data with NaN, and two pipelines with sums, were once slower: [new programs of those kinds aren't](../weaves.md), but the first weren't kept. |
 | Loading | [A block of very many large loops](../tiles.md#next) that are no pipelines is slow for a team to link |

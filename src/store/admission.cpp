@@ -57,7 +57,11 @@ void Admission::write_label(const LabelRequest& request) {
   std::unique_lock lock(mutex_);
   if (opened_.kind != Disk::empty && opened_.is(request.judged)) relabelled_ = {Disk::labelled, request.label};
   lock.unlock();
-  store::write_label(options_.directory, request.label);
+  if (request.judged.kind == Disk::empty) {
+    store::write_label(options_.directory, request.label);
+  } else {
+    replace_label(options_.directory, request.label);
+  }
   lock.lock();
   if (relabelled_ && opened_.is(request.judged)) opened_ = *std::exchange(relabelled_, std::nullopt);
 }

@@ -56,10 +56,14 @@ Disk examine_disk(const fs::path& directory) {
   return last.second;
 }
 
+void replace_label(const fs::path& directory, const Label& label) {
+  write_file_durably(directory / "LABEL", text_of(label), 0600);
+}
+
 void write_label(const fs::path& directory, const Label& label) {
   // In this order, an interruption leaves nothing that passes for a store of an earlier release.
   create_directories_durably(directory, 0700);
-  write_file_durably(directory / "LABEL", text_of(label), 0600);
+  replace_label(directory, label);
   create_directories_durably(directory / "chunks", 0700);
 }
 

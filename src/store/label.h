@@ -39,4 +39,7 @@ Disk examine_disk(const std::filesystem::path& directory);
 /// Durably. It makes a store of an empty disk.
 void write_label(const std::filesystem::path& directory, const Label& label);
 
+/// Makes no directory, since the disk may have been unmounted a moment ago.
+void replace_label(const std::filesystem::path& directory, const Label& label);
+
 }  // namespace loomsplit::store
